@@ -50,9 +50,9 @@ type Client struct {
 	lines []*exchange.Line
 	pool  *exchange.Pool
 
-	idPrefix string
-	idCount  atomic.Uint64
-	doubts   inDoubtSet
+	idPrefix   string
+	idCount    atomic.Uint64
+	idsInDoubt inDoubtSet
 	// repeatedReads has an element for each; see maxRepeatedReads.
 	repeatedReads chan struct{}
 
@@ -183,7 +183,7 @@ type caller struct {
 // callAs is call for a caller, which may be nil.
 func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duration, as *caller) (*api.Response, error) {
 	req.Tenant = c.tenant
-	inDoubt := c.doubts.contains(ctx, req.RequestId)
+	inDoubt := c.idsInDoubt.contains(ctx, req.RequestId)
 	body, err := encodeRequest(req, inDoubt)
 	if err != nil {
 		return nil, invalid(err)
@@ -230,7 +230,7 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		}
 		if resp.Code == api.Code_UNKNOWN && !inDoubt && req.RequestId != "" {
 			inDoubt = true
-			c.doubts.add(req.RequestId)
+			c.idsInDoubt.add(req.RequestId)
 			body, _ = encodeRequest(req, inDoubt) // The same request encoded without an error before.
 		}
 		if !Code(resp.Code).transient() {
@@ -265,7 +265,7 @@ func (c *Client) awaitTurn(ctx context.Context) bool {
 func (c *Client) failure(req *api.Request, last *api.Response, inDoubt bool, cause error) *Error {
 	err := newError(req, last, inDoubt, cause)
 	if err.Outcome == Unknown {
-		c.doubts.add(req.RequestId)
+		c.idsInDoubt.add(req.RequestId)
 	}
 	return err
 }

@@ -46,9 +46,9 @@ func TestABacklogOfRefusedReadsComesBackOnlyAsFastAsItIsAnswered(t *testing.T) {
 		assert.NoError(t, err)
 		assert.Less(t, time.Since(began), 50*time.Millisecond, "a first attempt waits for no turn")
 
-		impatient, cancel := context.WithTimeout(t.Context(), time.Second)
+		shortCtx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err = c.Journal(impatient, refusedKey, 1, 1)
+		_, err = c.Journal(shortCtx, refusedKey, 1, 1)
 		assert.ErrorIs(t, err, context.DeadlineExceeded)
 		assert.Less(t, time.Since(began), 1100*time.Millisecond)
 

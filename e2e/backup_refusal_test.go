@@ -59,7 +59,7 @@ func rewriteFirstPart(t *testing.T, dir string, table byte, change func(value []
 
 func TestABackupThatThisBuildCannotReadIsRefused(t *testing.T) {
 	t.Parallel()
-	const meta, models, instances, annex = 1, 2, 12, store.Ordered | 3
+	const meta, models, instances, auxiliary = 1, 2, 12, store.Ordered | 3
 	laterFormat, _ := (&record.Meta{Format: 1000}).MarshalVT()
 	for _, fault := range []struct {
 		table  byte
@@ -69,7 +69,7 @@ func TestABackupThatThisBuildCannotReadIsRefused(t *testing.T) {
 		{meta, func(row []byte) []byte { return append(row, laterFormat...) }, "run a newer build"},
 		{models, func(row []byte) []byte { return bytes.ReplaceAll(row, []byte("serviceTask"), []byte("unknownTask")) }, "unknownTask"},
 		{instances, func(row []byte) []byte { return append(row[:4], 2, 99, 0, 0) }, "journal of instance"},
-		{annex, func(row []byte) []byte { return append(row, 2, 99, 0) }, "journal of instance"},
+		{auxiliary, func(row []byte) []byte { return append(row, 2, 99, 0) }, "journal of instance"},
 	} {
 		dir, _ := unpack(t, "55b86ba7-backup")
 		folder := filepath.Join(dir, "backup")

@@ -37,8 +37,8 @@ import (
 )
 
 const (
-	// patience bounds one action in real time. Only a model that loops without waiting should reach it.
-	patience = time.Minute
+	// timeout bounds one action in real time. Only a model that loops without waiting should reach it.
+	timeout = time.Minute
 	// messageLifetime is how long Publish keeps a message for an instance that does not wait yet.
 	messageLifetime = time.Hour
 	jobsAtOnce      = 100
@@ -242,7 +242,7 @@ func (e *Engine) work(ctx context.Context, jobTypes []string) (worked bool, err 
 // take waits for the jobs of a type that has a limit, because limits go by real time.
 func (e *Engine) take(ctx context.Context, jobType string) ([]client.Job, error) {
 	const limitedWait = 5 * time.Second // A new engine grants nothing for 3 s.
-	poll := client.ActivateJobsRequest{Type: jobType, Worker: "millracetest", Timeout: patience, MaxJobs: jobsAtOnce, RequestTimeout: -1}
+	poll := client.ActivateJobsRequest{Type: jobType, Worker: "millracetest", Timeout: timeout, MaxJobs: jobsAtOnce, RequestTimeout: -1}
 	jobs, err := e.client.ActivateJobs(ctx, poll)
 	if err != nil || len(jobs) > 0 {
 		return jobs, err
@@ -265,7 +265,7 @@ func (e *Engine) act(what string, change func(context.Context) error) {
 // do ends the test if f fails.
 func (e *Engine) do(what string, f func(context.Context) error) {
 	e.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if err := f(ctx); err != nil {
 		e.t.Fatalf("cannot %s: %v", what, err)

@@ -248,14 +248,14 @@ func (r *rig) decision(id string, doc []byte) feature {
 }
 
 func (r *rig) run(process string, doc []byte) feature {
-	const patience = time.Minute
+	const timeout = time.Minute
 	return feature{
 		rest: func(int64) {
-			r.post("/v2/process-instances", `{"processDefinitionId":%q,"awaitCompletion":true,"requestTimeout":%d,"variables":%s}`, process, patience.Milliseconds(), doc)
+			r.post("/v2/process-instances", `{"processDefinitionId":%q,"awaitCompletion":true,"requestTimeout":%d,"variables":%s}`, process, timeout.Milliseconds(), doc)
 		},
 		zeebe: func(int64) {
 			start := &zeebepb.Start{ProcessId: process, Version: -1, Variables: doc}
-			r.check(r.zeebe.CreateProcessInstanceWithResult(r.ctx, &zeebepb.AwaitedStart{Start: start, Timeout: patience.Milliseconds()}))
+			r.check(r.zeebe.CreateProcessInstanceWithResult(r.ctx, &zeebepb.AwaitedStart{Start: start, Timeout: timeout.Milliseconds()}))
 		},
 		stream: func(int64) { r.check(r.stream.Await(r.ctx, r.start(process, doc))) },
 	}

@@ -45,7 +45,7 @@ var clusterRoutes = regexp.MustCompile(`^/(readyz|metrics|v2/tenants|api/v1/(clu
 
 func (c *cluster) createTenant() {
 	body := fmt.Sprintf(`{"tenantId": %q, "name": %[1]q}`, *tenant)
-	if status, reply, _ := c.call(0, "POST", "/v2/tenants", "", body, patience); status/100 != 2 {
+	if status, reply, _ := c.call(0, "POST", "/v2/tenants", "", body, callTimeout); status/100 != 2 {
 		must(fmt.Errorf("the tenant was not created: %d %s", status, reply))
 	}
 }
@@ -83,7 +83,7 @@ func (m *nemesis) tryRoles() {
 			}
 			routes++
 			for _, role := range roles[:needed] {
-				status := m.knock(m.door(), strings.ToUpper(method), parameter.ReplaceAllString(path, "1"), tokens[role], patience)
+				status := m.knock(m.anyNode(), strings.ToUpper(method), parameter.ReplaceAllString(path, "1"), tokens[role], callTimeout)
 				if refused++; status != map[bool]int{true: 401, false: 403}[role == "none"] {
 					m.trouble("role-ignored", "%s %s needs %s, and gave %d to %s", method, path, roles[needed], status, role)
 				}
@@ -97,7 +97,7 @@ func (m *nemesis) tryRoles() {
 		for _, want := range []int{200, 401} {
 			time.Sleep(time.Second)
 			each(m.members(), 32, func(n *node) {
-				if status := m.knock(n.i, "GET", "/api/v1/cluster", token, patience); status != want {
+				if status := m.knock(n.i, "GET", "/api/v1/cluster", token, callTimeout); status != want {
 					m.trouble("role-ignored", "n%d gave %d instead of %d, a second after the file of tokens had changed", n.i, status, want)
 				}
 			})
@@ -111,11 +111,11 @@ func (m *nemesis) tryRoles() {
 
 // besiege keeps so many silent or talking connections without a token open to a node's HTTP port, and replaces each that is closed.
 // Meanwhile a caller with a token opens a new connection every 200 ms, and must be served within its patience.
-func (m *nemesis) besiege(n *node, strangers int, talking bool) {
+func (m *nemesis) besiege(n *node, unauthenticated int, talking bool) {
 	end := time.Now().Add(*duration)
 	var opened atomic.Int64
 	var wg sync.WaitGroup
-	for range strangers {
+	for range unauthenticated {
 		wg.Go(func() {
 			for time.Now().Before(end) {
 				conn, err := (&net.Dialer{Deadline: end}).Dial("tcp", m.addr(n.i, 0))
@@ -138,7 +138,7 @@ func (m *nemesis) besiege(n *node, strangers int, talking bool) {
 	for ; time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
 		wg.Go(func() {
 			sent := now()
-			status := m.knock(n.i, "GET", "/api/v1/cluster", tokens["read"], patience)
+			status := m.knock(n.i, "GET", "/api/v1/cluster", tokens["read"], callTimeout)
 			m.rec.do(func() {
 				if took = append(took, now()-sent); status != 200 {
 					unserved++
@@ -149,6 +149,6 @@ func (m *nemesis) besiege(n *node, strangers int, talking bool) {
 	wg.Wait()
 	say("strangers opened %d connections; %d calls with a token took %s", opened.Load(), len(took), spread(took))
 	if unserved > 0 {
-		m.trouble("locked-out", "%d of %d calls with a token were refused or got no answer within %v, beside %d strangers", unserved, len(took), patience, strangers)
+		m.trouble("locked-out", "%d of %d calls with a token were refused or got no answer within %v, beside %d strangers", unserved, len(took), callTimeout, unauthenticated)
 	}
 }

@@ -17,12 +17,12 @@ func (m *nemesis) recoverCalls(t []*node, count int, lossy bool) {
 	m.deploy(0, definitions(keyedMessage("done", "xdone", "ck"),
 		process("xcaller", row(begins(""), calls("xcall", "xcallee"))),
 		process("xcallee", row(begins(""), receive("xwait", "done")))))
-	doors := t
+	entryNodes := t
 	// The requests are not recorded, so they carry no ids, which the rule uncaused would report. No fault begins while they are sent.
 	ask := func(method, path, body string) (status int, reply string) {
 		await(*recoverLimit, func() string {
 			var answer []byte
-			status, answer, _ = m.call(pick(doors).i, method, path, "", body, patience)
+			status, answer, _ = m.call(pick(entryNodes).i, method, path, "", body, callTimeout)
 			if reply = string(answer); status < 200 || status > 500 {
 				return "no outcome"
 			}
@@ -58,9 +58,9 @@ func (m *nemesis) recoverCalls(t []*node, count int, lossy bool) {
 	time.Sleep(3 * time.Second) // so that the third replica has them too
 	wiped, heal := t[:2], func(string) {}
 	if lossy {
-		heal, doors = m.cut(ways(t[2:], m.nodes, true)), wiped
+		heal, entryNodes = m.cut(ways(t[2:], m.nodes, true)), wiped
 		open("lost")
-		doors = t
+		entryNodes = t
 	}
 	each(wiped, 2, m.kill)
 	for _, n := range wiped {

@@ -41,7 +41,7 @@ func (m *nemesis) recoverCatalog(gap time.Duration, reboot bool) {
 	began, model := now(), upload(definitions(process("xrecovered", row(begins("")))))
 	succeeds := func(path, body string) func() string {
 		return func() string {
-			if status, reply, _ := m.call(pick(wiped).i, "POST", path, "", body, patience); status != 200 {
+			if status, reply, _ := m.call(pick(wiped).i, "POST", path, "", body, callTimeout); status != 200 {
 				return fmt.Sprint(path, " got ", status, " ", string(reply))
 			}
 			return ""

@@ -34,7 +34,7 @@ func (m *nemesis) runaway(length int64) {
 	insist := func(path string, body any) (reply string) {
 		id := fmt.Sprint("runaway", m.serial.Add(1))
 		if why := await(30*time.Second, func() string {
-			status, answer, _ := m.call(m.door(), "POST", path, id, text(body), patience)
+			status, answer, _ := m.call(m.anyNode(), "POST", path, id, text(body), callTimeout)
 			if reply = string(answer); status/100 == 2 {
 				return ""
 			}

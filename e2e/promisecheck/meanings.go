@@ -271,15 +271,15 @@ func playMeaning(s *Story) {
 	root := s.start("start", s.ID, object{"yes": true})
 	// A search finds the family, because a child that waits for its canceling listeners outlives its call.
 	for idle := 0; idle < 100 && !s.l.finished.Load(); idle++ {
-		status, found, _ := s.l.call(s.l.door(), "POST", starts+"/search", "", text(object{"filter": object{"rootProcessInstanceKey": fmt.Sprint(root), "state": "ACTIVE"}}), patience)
-		family := list(dig(string(found), "items"))
-		if status != 200 || dig(string(found), "page", "hasMore") == true && len(family) == 0 {
+		status, found, _ := s.l.call(s.l.anyNode(), "POST", starts+"/search", "", text(object{"filter": object{"rootProcessInstanceKey": fmt.Sprint(root), "state": "ACTIVE"}}), callTimeout)
+		callTree := list(dig(string(found), "items"))
+		if status != 200 || dig(string(found), "page", "hasMore") == true && len(callTree) == 0 {
 			idle--
-		} else if len(family) == 0 && s.get("state", fmt.Sprint("/api/v1/instances/", root)).says("COMPLETED", "state") {
+		} else if len(callTree) == 0 && s.get("state", fmt.Sprint("/api/v1/instances/", root)).says("COMPLETED", "state") {
 			return
 		}
 		var open []opening
-		for _, member := range family {
+		for _, member := range callTree {
 			open = append(open, s.openings(keyOf(member.(object)["processInstanceKey"]))...)
 		}
 		if len(open) == 0 {
@@ -288,7 +288,7 @@ func playMeaning(s *Story) {
 		}
 		idle = 0
 		rand.Shuffle(len(open), func(i, j int) { open[i], open[j] = open[j], open[i] })
-		held := keyOf(pick(family).(object)["processInstanceKey"])
+		held := keyOf(pick(callTree).(object)["processInstanceKey"])
 		suspended := s.Variant == "suspended" && chance(0.6) && s.at("suspend", held, "suspension", "{}", "INSTANCE_SUSPENDED").ok()
 		each(open[rand.IntN(len(open))/2:], 4, s.answer)
 		if suspended {

@@ -40,7 +40,7 @@ func mixedModels() string {
 
 func (x *mixture) post(kind, path, id string, body any) (int, string) {
 	sent := now()
-	status, reply, _ := x.call(x.door(), "POST", path, id, text(body), patience)
+	status, reply, _ := x.call(x.anyNode(), "POST", path, id, text(body), callTimeout)
 	x.lock.Lock()
 	defer x.lock.Unlock()
 	answer := fmt.Sprint(kind, " ", status)
@@ -86,7 +86,7 @@ func (x *mixture) startOne() bool {
 
 func (x *mixture) work(kind string) {
 	for !x.finished.Load() {
-		_, reply, _ := x.call(x.door(), "POST", "/v2/jobs/activation", "", text(object{"type": kind, "timeout": 20000, "maxJobsToActivate": 100, "requestTimeout": 2000}), patience)
+		_, reply, _ := x.call(x.anyNode(), "POST", "/v2/jobs/activation", "", text(object{"type": kind, "timeout": 20000, "maxJobsToActivate": 100, "requestTimeout": 2000}), callTimeout)
 		jobs := list(dig(string(reply), "jobs"))
 		if each(jobs, 16, func(job any) {
 			key := str(job.(object)["jobKey"])

@@ -19,11 +19,11 @@ func (m *nemesis) recoverOrphans(t []*node, count int) {
 	m.deploy(0, definitions(keyedMessage("go", "xgo", "ck"), keyedMessage("done", "xdone", "ck"),
 		process("xcaller", row(begins(""), receive("xgo", "go"), calls("xcall", "xcallee"))),
 		process("xcallee", row(begins(""), receive("xwait", "done")))))
-	doors := m.members()
+	entryNodes := m.members()
 	ask := func(method, path, body string) (status int, reply string) {
 		await(*recoverLimit, func() string {
 			var answer []byte
-			status, answer, _ = m.call(pick(doors).i, method, path, "", body, patience)
+			status, answer, _ = m.call(pick(entryNodes).i, method, path, "", body, callTimeout)
 			if reply = string(answer); status < 200 || status > 500 {
 				return "no outcome"
 			}
@@ -52,7 +52,7 @@ func (m *nemesis) recoverOrphans(t []*node, count int) {
 	each(pairs[:count/2], 16, start)
 	time.Sleep(3 * time.Second) // so that the third replica has them too
 	heal := m.cut(ways(t[2:], m.nodes, true))
-	doors = slices.DeleteFunc(m.members(), func(n *node) bool { return n == t[2] })
+	entryNodes = slices.DeleteFunc(m.members(), func(n *node) bool { return n == t[2] })
 	time.Sleep(3 * time.Second)
 	each(pairs[count/2:], 16, start)
 	each(pairs, 16, func(p *pair) {
@@ -71,7 +71,7 @@ func (m *nemesis) recoverOrphans(t []*node, count int) {
 	heal("reset")
 	m.revive(t[:2], "baddisk")()
 	time.Sleep(8 * time.Second)
-	doors = m.members()
+	entryNodes = m.members()
 	out, err := exec.Command(*program, "recover", "--accept-data-loss", "--address", m.addr(t[2].i, 0)).CombinedOutput()
 	say("millrace recover: %v\n%s", err, out)
 	if why := await(*recoverLimit, m.unready); why != "" {

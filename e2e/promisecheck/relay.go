@@ -107,7 +107,7 @@ func (l *load) narrate(kind, variant string, play func(*Story)) {
 // insist repeats a write through some of the nodes until it is acknowledged. A process may be unknown at first, so a 404 does not end it.
 func (s *Story) insist(c *Call, through []*node) {
 	for end := time.Now().Add(*recoverLimit); time.Now().Before(end); time.Sleep(150 * time.Millisecond) {
-		if s.l.try(pick(through).i, c, patience).acked() {
+		if s.l.try(pick(through).i, c, callTimeout).acked() {
 			return
 		}
 	}
@@ -154,7 +154,7 @@ func (m *nemesis) deployAcrossCut(rounds int, latest time.Duration) {
 		time.AfterFunc(max(0, -lead), func() {
 			began, answers := now(), map[int]int{}
 			why := await(*duration+*recoverLimit, func() string {
-				status, reply, _ := m.call(near[0].i, "POST", "/v2/deployments", name, upload(model), patience)
+				status, reply, _ := m.call(near[0].i, "POST", "/v2/deployments", name, upload(model), callTimeout)
 				if answers[status]++; status == 200 {
 					return ""
 				}
@@ -235,7 +235,7 @@ func (m *nemesis) echo(pairs int, branching bool) {
 				keys := []uint64{s.start("start", first, object{"next": s.ID + "-back"}), s.start("start", second, object{"sig": s.ID + "-back", "next": s.ID})}
 				signal, answers := s.prepare("signal", "POST", "/v2/signals/broadcast", object{"signalName": s.ID}, "SIGNAL_RECEIVED", false), map[int]int{}
 				for answers[200] == 0 && time.Now().Before(until) {
-					answers[m.try(m.door(), signal, patience).Status]++
+					answers[m.try(m.anyNode(), signal, callTimeout).Status]++
 					time.Sleep(200 * time.Millisecond)
 				}
 				time.Sleep(time.Until(until))

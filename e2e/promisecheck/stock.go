@@ -101,7 +101,7 @@ func (s *stockClient) call(node int, r *Request, body string, limit time.Duratio
 	case !reply.FromNode && (reply.Code == "UNAVAILABLE" || reply.Code == "DEADLINE_EXCEEDED" || reply.Code == "CANCELLED"):
 		status, reply.Code = noReply, "no reply"
 		time.Sleep(20 * time.Millisecond) // a channel that is down fails at once
-	case reply.Code == "ABORTED" && limit < patience && strings.Contains(reply.Detail, "time is up"): // the client's own haste
+	case reply.Code == "ABORTED" && limit < callTimeout && strings.Contains(reply.Detail, "time is up"): // the client's own haste
 		status, reply.Code = noReply, "ABORTED at a short deadline"
 	case reply.Reused:
 		status = 422

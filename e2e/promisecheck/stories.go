@@ -615,7 +615,7 @@ func init() {
 				body := s.startBody("xawait", nil)
 				body["awaitCompletion"], body["requestTimeout"] = true, 5000
 				s.erase(s.drive(s.prepare("first", "POST", "/v2/process-instances", body, "INSTANCE_STARTED", true), false).key())
-				s.l.try(s.l.door(), s.Calls[0], patience)
+				s.l.try(s.l.anyNode(), s.Calls[0], callTimeout)
 			}
 		}, func(v *verdict, s *Story) {
 			if s.one("erase") == nil {

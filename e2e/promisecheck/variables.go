@@ -91,7 +91,7 @@ func (m *nemesis) overdue(instances int, patient, forked bool) {
 	post := func(path string, body any) (reply string) {
 		id := fmt.Sprint("overdue", m.serial.Add(1))
 		if why := await(*recoverLimit, func() string {
-			status, answer, _ := m.call(m.door(), "POST", path, id, text(body), patience)
+			status, answer, _ := m.call(m.anyNode(), "POST", path, id, text(body), callTimeout)
 			if reply = string(answer); status/100 == 2 {
 				return ""
 			}
@@ -107,7 +107,10 @@ func (m *nemesis) overdue(instances int, patient, forked bool) {
 		key := keyOf(dig(post("/v2/process-instances", object{"processDefinitionId": "xoverdue", "variables": object{"ck": fmt.Sprint("overdue", i), "items": items}}), "processInstanceKey"))
 		path := fmt.Sprint("/api/v1/instances/", key)
 		cases = append(cases, func() {
-			read := func() string { _, reply, _ := m.call(m.door(), "GET", path, "", "", patience); return string(reply) }
+			read := func() string {
+				_, reply, _ := m.call(m.anyNode(), "GET", path, "", "", callTimeout)
+				return string(reply)
+			}
 			if i%2 == 0 {
 				late = 300 * time.Millisecond
 			}

@@ -312,10 +312,10 @@ func (c batchCoordinator) spreadTo(slots keys.Range, b *api.Batch, stored bool, 
 	}
 	body := wire.Marshal(cmd)
 	c.calls.askOwners(slots, func(part keys.Range, answered func(rest uint32)) {
-		c.calls.sendForReceipt(router.Slot(part.First), wire.Call_WRITE, body, deadline, func(response *api.Response, receipt *record.Receipt) {
+		c.calls.sendForAck(router.Slot(part.First), wire.Call_WRITE, body, deadline, func(response *api.Response, ack *record.Receipt) {
 			stored = stored || response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN
 			if response.Code == api.Code_OK {
-				answered(receipt.BatchSlotsEnd)
+				answered(ack.BatchSlotsEnd)
 			} else {
 				failure = response
 				answered(part.Last + 1)

@@ -29,8 +29,8 @@ func (f *Frontend) readCatalog(flow, bytes int, answer func(*catalog.Map) *api.R
 	})
 }
 
-// readLasting is readCatalog, but may take a success from the node's cache, because that stays true.
-func (f *Frontend) readLasting(cached bool, answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
+// readCacheable is readCatalog, but may take a success from the node's cache, because that stays true.
+func (f *Frontend) readCacheable(cached bool, answer func(*catalog.Map) *api.Response, done func(*api.Response)) {
 	if response := answer(f.Catalog.Map()); cached && response.Code == api.Code_OK {
 		done(response)
 	} else {

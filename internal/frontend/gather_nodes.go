@@ -12,8 +12,8 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// nodePatience is how long the shards of a node that has not answered wait before they are asked one by one.
-const nodePatience = gatherTimeout / 2
+// nodeTimeout is how long the shards of a node that has not answered wait before they are asked one by one.
+const nodeTimeout = gatherTimeout / 2
 
 // askNodes groups the shards by their preferred leaders.
 func (g *gathering) askNodes() {
@@ -36,7 +36,7 @@ func (g *gathering) askNodes() {
 	}
 	questions := g.questions
 	if len(*questions) > 0 {
-		g.caller.Loop.After(nodePatience, func() {
+		g.caller.Loop.After(nodeTimeout, func() {
 			for _, q := range *questions {
 				if !q.ended {
 					q.askApart()
@@ -71,7 +71,7 @@ func (g *gathering) askNode(shards []*record.Placement) {
 	q := &nodeQuestion{gathering: g, shards: shards}
 	*g.questions = append(*g.questions, q)
 	g.caller.Router.Send(&router.Request{
-		To: router.Shard(shards[0].Id), Kind: wire.Call_GATHER, Body: wire.Marshal(question), Deadline: g.deadline, Impatient: true,
+		To: router.Shard(shards[0].Id), Kind: wire.Call_GATHER, Body: wire.Marshal(question), Deadline: g.deadline, FailFast: true,
 		Done: func(reply *wire.Reply) {
 			q.takeMerged(reply)
 			g.answered()

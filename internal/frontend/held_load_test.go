@@ -52,7 +52,7 @@ func TestOnlyASmallEnvelopeWaitsForAShardThatIsDown(t *testing.T) {
 		c := newCall(nil)
 		c.isEnvelope = true
 		calls.begin(c, router.Slot(0), wire.Call_START, make([]byte, size), router.Timeout)
-		require.Equal(t, waits, !c.Impatient)
-		require.False(t, c.HearsNotYet || c.TakesShortcut)
+		require.Equal(t, waits, !c.FailFast)
+		require.False(t, c.HearsNotYet || c.TakesDirectReply)
 	}
 }

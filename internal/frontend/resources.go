@@ -110,7 +110,7 @@ func (f *Frontend) evaluate(r *catalog.Resource, doc []byte, now time.Time) *api
 
 func (f *Frontend) getResource(op *api.GetResource, scope *api.Scope, done func(*api.Response)) {
 	if op.Kind == api.GetResource_ANY {
-		f.readLasting(true, func(m *catalog.Map) *api.Response { return m.Identify(op.Key) }, done)
+		f.readCacheable(true, func(m *catalog.Map) *api.Response { return m.Identify(op.Key) }, done)
 		return
 	}
 	if op.Kind == api.GetResource_USER_TASK {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The door has room for the requests that the node has lately answered in doorWindow, within these bounds. The second is for each core.
-	doorWindow          = 100 * time.Millisecond
+	// The door has room for the requests that the node has lately answered in shedWindow, within these bounds. The second is for each core.
+	shedWindow          = 100 * time.Millisecond
 	leastRoom, mostRoom = 64, 1000
 	// heldBackFor is how long the starts of a source are held back after a refusal.
 	heldBackFor = time.Second
@@ -26,7 +26,7 @@ const (
 //
 // The rule: once a caller's starts of a process have been refused for overload, they pass only while the node has few requests
 // open. The others are refused before any check or look-up. That lasts for as long as it keeps the node busy.
-type door struct {
+type loadShedder struct {
 	next  api.Backend
 	cores int64
 	busy  func() bool
@@ -60,12 +60,12 @@ func sourceOf(ctx context.Context, req *api.Request) source {
 
 var crowded = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this process is over its share, and this node keeps its time for the instances that are running")
 
-// WithDoor returns a backend for the protocols that make one call for each request. busy says whether the node is short of CPU time.
-func WithDoor(next api.Backend, cores int, busy func() bool) api.Backend {
-	return &door{next: next, cores: int64(cores), busy: busy, seed: maphash.MakeSeed(), opened: time.Now(), room: leastRoom}
+// WithLoadShedder returns a backend for the protocols that make one call for each request. busy says whether the node is short of CPU time.
+func WithLoadShedder(next api.Backend, cores int, busy func() bool) api.Backend {
+	return &loadShedder{next: next, cores: int64(cores), busy: busy, seed: maphash.MakeSeed(), opened: time.Now(), room: leastRoom}
 }
 
-func (d *door) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+func (d *loadShedder) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	if req.GetActivateJobs() != nil || req.Awaits() {
 		d.next.Submit(ctx, req, done)
 		return
@@ -90,28 +90,30 @@ func (d *door) Submit(ctx context.Context, req *api.Request, done func(*api.Resp
 }
 
 // refused is given zero for a request that is no start.
-func (d *door) refused(hash uint64) {
+func (d *loadShedder) refused(hash uint64) {
 	d.taken.Add(-1)
 	if hash != 0 {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		*d.placeOf(hash) = heldSource{hash, time.Since(d.opened) + heldBackFor}
+		*d.slotOf(hash) = heldSource{hash, time.Since(d.opened) + heldBackFor}
 	}
 }
 
-func (d *door) placeOf(hash uint64) *heldSource { return &d.heldBack[hash%uint64(len(d.heldBack))] }
+func (d *loadShedder) slotOf(hash uint64) *heldSource {
+	return &d.heldBack[hash%uint64(len(d.heldBack))]
+}
 
-func (d *door) turnsAway(hash uint64) bool {
+func (d *loadShedder) turnsAway(hash uint64) bool {
 	now := time.Since(d.opened)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	answered := d.answered.Load()
-	if elapsed := now - d.measuredAt; elapsed >= doorWindow {
-		d.room = min(max((answered-d.answeredThen)*int64(doorWindow)/int64(elapsed), leastRoom), mostRoom*d.cores)
+	if elapsed := now - d.measuredAt; elapsed >= shedWindow {
+		d.room = min(max((answered-d.answeredThen)*int64(shedWindow)/int64(elapsed), leastRoom), mostRoom*d.cores)
 		d.answeredThen = answered
 		d.measuredAt = now
 	}
-	held := d.placeOf(hash)
+	held := d.slotOf(hash)
 	if held.hash != hash || now >= held.until || d.taken.Load()-answered < d.room {
 		return false
 	}

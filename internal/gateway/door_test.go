@@ -16,12 +16,12 @@ import (
 type backlog struct {
 	refusing, busy bool
 	waiting        []func(*api.Response)
-	door           api.Backend
+	loadShedder    api.Backend
 }
 
 func newBacklog() *backlog {
 	b := &backlog{busy: true}
-	b.door = WithDoor(b, 1, func() bool { return b.busy })
+	b.loadShedder = WithLoadShedder(b, 1, func() bool { return b.busy })
 	return b
 }
 
@@ -38,7 +38,7 @@ func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Res
 
 func (b *backlog) add(count int, req *api.Request) {
 	for range count {
-		b.door.Submit(context.Background(), req, func(*api.Response) {})
+		b.loadShedder.Submit(context.Background(), req, func(*api.Response) {})
 	}
 }
 
@@ -52,7 +52,7 @@ func (b *backlog) answerAll() {
 // turnsAway reports whether the door itself refuses a start.
 func (b *backlog) turnsAway(from source) (turned bool) {
 	req := &api.Request{Tenant: from.tenant, Op: &api.Request_Start{Start: &api.Start{ProcessId: from.process}}}
-	b.door.Submit(api.WithCaller(context.Background(), api.Caller{Name: from.caller}), req, func(r *api.Response) { turned = r == crowded })
+	b.loadShedder.Submit(api.WithCaller(context.Background(), api.Caller{Name: from.caller}), req, func(r *api.Response) { turned = r == crowded })
 	return turned
 }
 
@@ -105,7 +105,7 @@ func TestSevenTimesWhatACoreCanStartIsRefusedWithoutAWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 7 * 2800
 		b := newBacklog()
-		b.door = Paced(b.door, 1)
+		b.loadShedder = Paced(b.loadShedder, 1)
 		b.add(mostRoom, message)
 		b.refusing = true
 		b.turnsAway(flooding)
@@ -120,10 +120,10 @@ func TestStartsAreRefusedWhileTheyTakeAllOfAClientsConnections(t *testing.T) {
 	const connections = 2048
 	refused := 0
 	synctest.Test(t, func(t *testing.T) {
-		door := WithDoor(keepingUp{}, 1, func() bool { return true })
+		loadShedder := WithLoadShedder(keepingUp{}, 1, func() bool { return true })
 		answers := make(chan api.Code, connections)
 		start := func() {
-			door.Submit(context.Background(), &api.Request{Op: &api.Request_Start{Start: new(api.Start)}}, func(r *api.Response) { answers <- r.Code })
+			loadShedder.Submit(context.Background(), &api.Request{Op: &api.Request_Start{Start: new(api.Start)}}, func(r *api.Response) { answers <- r.Code })
 		}
 		for range connections {
 			start()

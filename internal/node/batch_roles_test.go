@@ -27,7 +27,7 @@ func asker(t *testing.T, l *listeners, token string) func(*api.Request) *api.Res
 
 func deploySketch(t *testing.T, ask func(*api.Request) *api.Response, sketch string) {
 	deploy := &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{{Name: "p.bpmn", Content: bpmntest.Sketch("p", sketch)}}}}}
-	require.Eventually(t, func() bool { return ask(deploy).Code == api.Code_OK }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return ask(deploy).Code == api.Code_OK }, waitLimit, 10*time.Millisecond)
 }
 
 func TestSteeringABatchOperationNeedsTheRoleThatCreatesIt(t *testing.T) {

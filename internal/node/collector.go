@@ -87,7 +87,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("call_inquiries_total", "Questions to a leader about attempts whose replies were late.", float64(h.Inquiries))
 	s.counter("call_copies_total", "Attempts that were sent again because they had not arrived.", float64(h.Copies))
 	s.counter("call_attempts_given_up_total", "Attempts that got no reply, because it was lost, the leader was replaced or the time was up.", float64(h.GivenUp))
-	s.counter("shortcuts_total", "Requests that the second shard on their way has answered, which saves a crossing of the mesh.", float64(h.Shortcuts))
+	s.counter("shortcuts_total", "Requests that the second shard on their way has answered, which saves a crossing of the mesh.", float64(h.DirectReplies))
 	s.counter("frames_relayed_total", "Messages passed on for other nodes.", float64(h.Relayed))
 	s.counter("leader_pings_total", "Questions from other nodes about who leads a group. Like reports and job hints, they should not grow with the cluster.", float64(h.Pings))
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))

@@ -22,15 +22,15 @@ func TestTheGaugesNameFewProcessesAndLoseNothing(t *testing.T) {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { scrape{out: out}.processes(totals) }))
-	families, err := registry.Gather()
+	metricFamilies, err := registry.Gather()
 	require.NoError(t, err)
 	sums := map[string]float64{}
-	for _, family := range families {
-		require.Len(t, family.Metric, maxLabelledProcesses+1)
-		for _, m := range family.Metric {
-			sums[family.GetName()] += m.Gauge.GetValue()
+	for _, metricFamily := range metricFamilies {
+		require.Len(t, metricFamily.Metric, maxLabelledProcesses+1)
+		for _, m := range metricFamily.Metric {
+			sums[metricFamily.GetName()] += m.Gauge.GetValue()
 		}
-		require.Contains(t, family.String(), "small-but-stuck")
+		require.Contains(t, metricFamily.String(), "small-but-stuck")
 	}
 	require.Equal(t, map[string]float64{"millrace_instances_live": 2*healthy + 1, "millrace_incidents_open": 1}, sums)
 }
@@ -51,13 +51,13 @@ func TestATenantsGaugesAreWholeWhateverOtherTenantsHave(t *testing.T) {
 		scrape{out: out}.processes(totals)
 		scrape{out: out}.queues(queues)
 	}))
-	families, err := registry.Gather()
+	metricFamilies, err := registry.Gather()
 	require.NoError(t, err)
 	for _, size := range sizes {
 		var text strings.Builder
 		caller := new(api.Caller)
 		caller.Tenants = api.TenantsNamed(fmt.Sprint("t", size))
-		(&exposition{families: families}).writeFor(&text, caller, "")
+		(&exposition{metricFamilies: metricFamilies}).writeFor(&text, caller, "")
 		for _, gauge := range []string{"instances_live", "jobs_waiting"} {
 			sum := 0
 			for _, series := range regexp.MustCompile(gauge+`{.*} (\d+)`).FindAllStringSubmatch(text.String(), -1) {

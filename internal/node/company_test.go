@@ -207,19 +207,19 @@ func (c *company) journalVersion(u unit) uint64 {
 func (c *company) awaitBatches() {
 	require.Eventually(c.t, func() bool {
 		return !slices.ContainsFunc(c.must("admin", `{"getBatches":{}}`).GetBatches().Batches, func(b *api.Batch) bool { return !b.Ended() })
-	}, patience, 10*time.Millisecond)
+	}, waitLimit, 10*time.Millisecond)
 }
 
 // A door is a route, a gRPC call or a kind of request on the stream.
-type door struct {
+type entryPoint struct {
 	name string
 	role api.Role
 	try  func(token string, s sample) (_ api.Code, reply string)
 }
 
-func (c *company) doors() (doors []door) {
+func (c *company) entryPoints() (entryPoints []entryPoint) {
 	for _, e := range c.routes.Endpoints() {
-		doors = append(doors, door{e.Method + " " + e.Path, e.Role, func(token string, s sample) (api.Code, string) {
+		entryPoints = append(entryPoints, entryPoint{e.Method + " " + e.Path, e.Role, func(token string, s sample) (api.Code, string) {
 			path := strings.TrimSuffix(wildcard.ReplaceAllString(e.Path, cmp.Or(s.key, "0")), "{$}")
 			if !wildcard.MatchString(e.Path) {
 				path += s.key
@@ -231,13 +231,13 @@ func (c *company) doors() (doors []door) {
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.Close() })
 	for _, name := range c.grpc.Methods() {
-		doors = append(doors, door{name, callRoles[name], func(token string, s sample) (api.Code, string) { return c.call(conn, token, name, s.body) }})
+		entryPoints = append(entryPoints, entryPoint{name, callRoles[name], func(token string, s sample) (api.Code, string) { return c.call(conn, token, name, s.body) }})
 	}
 	ops := new(api.Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
 	for i := range ops.Len() {
 		empty := new(api.Request)
 		empty.ProtoReflect().Mutable(ops.Get(i))
-		doors = append(doors, door{empty.Operation(), empty.Role(), func(token string, s sample) (api.Code, string) {
+		entryPoints = append(entryPoints, entryPoint{empty.Operation(), empty.Role(), func(token string, s sample) (api.Code, string) {
 			req := new(api.Request)
 			require.NoError(c.t, protojson.Unmarshal(fmt.Appendf(nil, `{%q:%s,"scope":{"processes":["*"]}}`, empty.Operation(), cmp.Or(s.body, "{}")), req))
 			req.Tenant = c.naming
@@ -245,7 +245,7 @@ func (c *company) doors() (doors []door) {
 			return response.Code, protojson.MarshalOptions{}.Format(response)
 		}})
 	}
-	return doors
+	return entryPoints
 }
 
 func (c *company) send(token, method, path, body string) (api.Code, string) {

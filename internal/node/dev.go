@@ -75,8 +75,8 @@ func (s settling) Pin(ctx context.Context, at time.Time) error {
 		return err
 	}
 	// A model may loop for ever. The clock has been set all the same, so running out of time is no failure.
-	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const waitLimit = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, waitLimit)
 	defer cancel()
 	if _, err := s.Settle(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		return err

@@ -21,8 +21,8 @@ import (
 )
 
 // isAboutDocuments reports whether a door is left to this file. No grant names a document, so the samples of other doors do not fit.
-func isAboutDocuments(door string) bool {
-	return strings.Contains(door, "document") || strings.Contains(door, "discard")
+func isAboutDocuments(entryPoint string) bool {
+	return strings.Contains(entryPoint, "document") || strings.Contains(entryPoint, "discard")
 }
 
 // form takes the names and the contents of parts in turn.
@@ -180,7 +180,7 @@ func TestRolesTenantsAndLinksReachOnlyTheirDocuments(t *testing.T) {
 		c.fetch(status(writes, 201), role, "POST", "/v2/documents?documentId="+role, form("file", role))
 		c.fetch(status(writes, 204), role, "DELETE", "/v2/documents/"+role, "")
 	}
-	for _, d := range c.doors() {
+	for _, d := range c.entryPoints() {
 		if isAboutDocuments(d.name) && !strings.Contains(d.name, "/") {
 			code, reply := d.try(c.tokens["admin"], sample{})
 			require.Equal(t, api.Code_PERMISSION_DENIED, code, "%s: %s", d.name, reply)

@@ -32,4 +32,4 @@ func child(binary string) *exec.Cmd {
 
 func inheritSockets() []net.Listener { return nil }
 
-func (*listeners) bequeath() string { return "" }
+func (*listeners) passSockets() string { return "" }

@@ -34,8 +34,8 @@ func become(binary string) error {
 	return fmt.Errorf("run %s: %w", binary, syscall.Exec(binary, append([]string{binary}, os.Args[1:]...), os.Environ()))
 }
 
-// bequeath returns copies of the listening sockets that outlast an exec, or nothing if it cannot make them.
-func (l *listeners) bequeath() string {
+// passSockets returns copies of the listening sockets that outlast an exec, or nothing if it cannot make them.
+func (l *listeners) passSockets() string {
 	http := duplicate(l.httpListener)
 	grpc := duplicate(l.grpcListener)
 	if http < 0 || grpc < 0 {

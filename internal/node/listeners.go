@@ -46,20 +46,20 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	budget := cmp.Or(c.Memory, memory.Standard)
 	share := divide(budget).connections
 	most := cmp.Or(c.MaxConnections, min(budget.Scale(standardMaxConnections), standardMaxConnections))
-	httpPlaces := rules.HTTPPlaces(most, share)
-	grpcPlaces := rules.GRPCPlaces(most, share)
-	httpPlaces.Turns = l.turns
-	grpcPlaces.Turns = l.turns
+	httpSlots := rules.HTTPSlots(most, share)
+	grpcSlots := rules.GRPCSlots(most, share)
+	httpSlots.Turns = l.turns
+	grpcSlots.Turns = l.turns
 	if sockets := inheritSockets(); sockets != nil {
-		l.httpListener = serve.Bounded(sockets[0], httpPlaces)
-		l.grpcListener = serve.Bounded(sockets[1], grpcPlaces)
+		l.httpListener = serve.Bounded(sockets[0], httpSlots)
+		l.grpcListener = serve.Bounded(sockets[1], grpcSlots)
 		return l, nil
 	}
-	l.httpListener, err = serve.Listen(c.Listen, httpPlaces)
+	l.httpListener, err = serve.Listen(c.Listen, httpSlots)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	l.grpcListener, err = serve.Listen(c.GRPCListen, grpcPlaces)
+	l.grpcListener, err = serve.Listen(c.GRPCListen, grpcSlots)
 	if err != nil {
 		_ = l.httpListener.Close()
 		return nil, fmt.Errorf("--grpc-listen: %w", err)
@@ -79,7 +79,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.turns.Scarce = e.TimersAreLate
 	busy := func() bool { return e.Runtime.BatchInterval() >= loop.LongestBatchInterval(1, 1)/2 }
-	unary := gateway.Paced(gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return watch(gateway.WithDoor(next, cores, busy)) }), cores)
+	unary := gateway.Paced(gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return watch(gateway.WithLoadShedder(next, cores, busy)) }), cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
 	l.routes.ServeDocuments(l.documents(unary))
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)

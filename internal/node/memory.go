@@ -9,10 +9,10 @@ import (
 // These are the shares of memory.Standard, apart from those in engine.DefaultSizes.
 const (
 	// standardHeap leaves room for the block cache and the program, which are outside the Go heap.
-	standardHeap      = 1500 << 20
-	standardClients   = 384 << 20
-	standardStrangers = 128 << 20
-	standardInbox     = 64 << 20
+	standardHeap            = 1500 << 20
+	standardClients         = 384 << 20
+	standardUnauthenticated = 128 << 20
+	standardInbox           = 64 << 20
 	// standardConnections is for the connections of strangers, on each of the two ports.
 	standardConnections = 192 << 20
 	// standardMaxConnections take about a quarter of the budget on the gRPC port, and a tenth on the other.
@@ -27,7 +27,7 @@ type memoryShares struct {
 	// heap is the garbage collector's limit. The shares below lie within it, except the block cache.
 	heap              int
 	clients, decoders int
-	strangers         int
+	unauthenticated   int
 	connections       int
 	inbox             int
 	engine            engine.Sizes
@@ -35,13 +35,13 @@ type memoryShares struct {
 
 func divide(budget memory.Bytes) memoryShares {
 	return memoryShares{
-		budget:      budget,
-		heap:        budget.Scale(standardHeap),
-		clients:     budget.Scale(standardClients),
-		decoders:    max(1, budget.Scale(standardDecoders)),
-		strangers:   budget.Scale(standardStrangers),
-		connections: budget.Scale(standardConnections),
-		inbox:       max(tcp.LargeFrameBytes, budget.Scale(standardInbox)),
-		engine:      engine.DefaultSizes.Scaled(budget.Scale),
+		budget:          budget,
+		heap:            budget.Scale(standardHeap),
+		clients:         budget.Scale(standardClients),
+		decoders:        max(1, budget.Scale(standardDecoders)),
+		unauthenticated: budget.Scale(standardUnauthenticated),
+		connections:     budget.Scale(standardConnections),
+		inbox:           max(tcp.LargeFrameBytes, budget.Scale(standardInbox)),
+		engine:          engine.DefaultSizes.Scaled(budget.Scale),
 	}
 }

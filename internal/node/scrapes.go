@@ -33,7 +33,7 @@ type scraper struct {
 
 // An exposition is the text of all metrics.
 type exposition struct {
-	families          []*dto.MetricFamily
+	metricFamilies    []*dto.MetricFamily
 	plain, compressed bytes.Buffer
 }
 
@@ -74,9 +74,9 @@ func (e *exposition) hasMoreThanFor(caller *api.Caller) bool {
 // writeFor writes the series that are about a process or a job type of a caller's tenants, and the node's own if it may read those.
 // A tenant that the request has named narrows that.
 func (e *exposition) writeFor(w io.Writer, caller *api.Caller, named string) {
-	for _, family := range e.families {
-		own := &dto.MetricFamily{Name: family.Name, Help: family.Help, Type: family.Type}
-		for _, series := range family.Metric {
+	for _, metricFamily := range e.metricFamilies {
+		own := &dto.MetricFamily{Name: metricFamily.Name, Help: metricFamily.Help, Type: metricFamily.Type}
+		for _, series := range metricFamily.Metric {
 			labels := map[string]string{}
 			for _, label := range series.Label {
 				labels[label.GetName()] = label.GetValue()
@@ -99,13 +99,13 @@ func (s *scraper) scrapeInTurn() (*exposition, error) {
 	time.Sleep(time.Until(s.next))
 	began := time.Now()
 	defer func() { s.next = time.Now().Add(min(pausePerScrape*time.Since(began), maxScrapePause)) }()
-	families, err := s.metrics.Gather()
+	metricFamilies, err := s.metrics.Gather()
 	if err != nil {
 		return nil, err
 	}
-	result := &exposition{families: families}
-	for _, family := range families {
-		if _, err := expfmt.MetricFamilyToText(&result.plain, family); err != nil {
+	result := &exposition{metricFamilies: metricFamilies}
+	for _, metricFamily := range metricFamilies {
+		if _, err := expfmt.MetricFamilyToText(&result.plain, metricFamily); err != nil {
 			return nil, err
 		}
 	}

@@ -49,7 +49,7 @@ func TestScrapesThatArriveTogetherAreMadeOnce(t *testing.T) {
 // A shard forgets a worker that has taken its last job. If the node did too, the jobs of other shards would page as unserved.
 func TestAPollIsReportedAlthoughNoShardHasJobsForIt(t *testing.T) {
 	l := startSmall(t)
-	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, waitLimit, 10*time.Millisecond)
 	poll, err := zeebepb.NewGatewayClient(dial(t, l)).ActivateJobs(t.Context(), &zeebepb.Poll{Type: "book", Timeout: 1, MaxJobs: 1, RequestTimeout: -1})
 	require.NoError(t, err)
 	_, err = poll.Recv()
@@ -59,7 +59,7 @@ func TestAPollIsReportedAlthoughNoShardHasJobsForIt(t *testing.T) {
 
 func TestAPollIsReportedAmongMoreTypesThanTheMetricsName(t *testing.T) {
 	l := startSmall(t)
-	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, waitLimit, 10*time.Millisecond)
 	client := zeebepb.NewGatewayClient(dial(t, l))
 	var polls []zeebepb.Gateway_ActivateJobsClient
 	for n := range maxLabelledQueues + 1 {

@@ -15,13 +15,13 @@ import (
 // addErased is add for an erased instance.
 func (r *FeedRead) addErased(t *record.Tombstone, c shard.Change, given uint64) {
 	last := t.LastVersions[len(t.LastVersions)-1]
-	reached, definition := r.reach(tenuresOf(t), last)
+	reached, definition := r.reach(definitionRangesOf(t), last)
 	if reached == 0 {
 		return
 	}
 	step := &api.FeedStep{InstanceKey: c.Instance, Definition: r.view.shard.Definition(definition)}
-	had, _ := r.reach(tenuresOf(t), c.Version-c.Events)
-	has, _ := r.reach(tenuresOf(t), c.Version)
+	had, _ := r.reach(definitionRangesOf(t), c.Version-c.Events)
+	has, _ := r.reach(definitionRangesOf(t), c.Version)
 	for _, e := range []*api.Event{
 		{Version: 1, Type: "INSTANCE_STARTED", Time: t.StartedAt},
 		{Version: last, Type: "INSTANCE_" + t.State.String(), Time: t.EndedAt},
@@ -45,7 +45,7 @@ func (r *FeedRead) addErased(t *record.Tombstone, c shard.Change, given uint64) 
 	}
 }
 
-func tenuresOf(t *record.Tombstone) iter.Seq[process.Tenure] {
+func definitionRangesOf(t *record.Tombstone) iter.Seq[process.Tenure] {
 	return func(yield func(process.Tenure) bool) {
 		after := uint64(0)
 		for i, through := range t.LastVersions {

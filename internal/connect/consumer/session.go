@@ -46,11 +46,11 @@ type session struct {
 	// partitionCount is as of the session's beginning.
 	partitionCount int32
 	// member is in the group. side is not, and reads the topic's metadata and writes dead letters.
-	member, side *kgo.Client
-	queued       atomic.Int64
-	writing      chan struct{}
-	burying      *semaphore.Weighted
-	ration       *ration
+	member, side  *kgo.Client
+	queued        atomic.Int64
+	writing       chan struct{}
+	deadLettering *semaphore.Weighted
+	ration        *ration
 	// end stops the polling.
 	end context.CancelCauseFunc
 
@@ -61,7 +61,7 @@ type session struct {
 func (s *subscription) run(ctx context.Context) {
 	defer s.Board.Report(s.name(), nil)
 	for {
-		err := (&session{subscription: s, writing: make(chan struct{}, writesAtOnce), burying: semaphore.NewWeighted(buryingBytes), partitions: map[int32]*partition{}}).run(ctx)
+		err := (&session{subscription: s, writing: make(chan struct{}, writesAtOnce), deadLettering: semaphore.NewWeighted(deadLetterBytes), partitions: map[int32]*partition{}}).run(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -82,7 +82,7 @@ func (s *session) run(ctx context.Context) error {
 	clients, abandon := context.WithCancel(context.Background())
 	defer abandon()
 	options = append(options, kgo.WithContext(clients), kgo.MaxDecompressBatchBytes(unpackedBytes), kgo.ClientID(s.Property("client.id", guard.Word(s.ofTenant(defaultClientID)))))
-	s.side, err = kgo.NewClient(slices.Concat(options, broker.ProducerOptions(), []kgo.Opt{kgo.ProducerBatchMaxBytes(unpackedBytes + buryingBytes)})...)
+	s.side, err = kgo.NewClient(slices.Concat(options, broker.ProducerOptions(), []kgo.Opt{kgo.ProducerBatchMaxBytes(unpackedBytes + deadLetterBytes)})...)
 	if err != nil {
 		return err
 	}

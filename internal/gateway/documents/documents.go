@@ -49,9 +49,9 @@ type Service struct {
 	Config
 	// spooled counts the bytes in SpoolDir.
 	spooled atomic.Int64
-	// strangers counts the links that are being looked up.
-	strangers atomic.Int32
-	warnings  rate.Sometimes
+	// unauthenticated counts the links that are being looked up.
+	unauthenticated atomic.Int32
+	warnings        rate.Sometimes
 }
 
 // New returns a service whose requests are checked before the backend sees them.

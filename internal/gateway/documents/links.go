@@ -16,8 +16,8 @@ import (
 // The lives of a link. They are those of Camunda and of S3's signed URLs.
 const DefaultLinkLife, MaxLinkLife = time.Hour, 7 * 24 * time.Hour
 
-// maxStrangers bounds the reads that callers without a token can cause at one time.
-const maxStrangers = 32
+// maxUnauthenticated bounds the reads that callers without a token can cause at one time.
+const maxUnauthenticated = 32
 
 // Link returns a word that gives whoever has it the document's content until some time. It is signed with the name of the object, which is random
 // and which no client is told. So it needs no row and no key, any node can check it, and it ends with the document.
@@ -38,8 +38,8 @@ func (s *Service) Follow(ctx context.Context, link string) *api.Response {
 	if len(claim) != 3 || !time.Now().Before(until) {
 		return invalid
 	}
-	defer s.strangers.Add(-1)
-	if s.strangers.Add(1) > maxStrangers {
+	defer s.unauthenticated.Add(-1)
+	if s.unauthenticated.Add(1) > maxUnauthenticated {
 		return api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this node is looking up too many links")
 	}
 	switch response := s.Find(api.AsNode(context.WithoutCancel(ctx)), claim[1], claim[2], ""); response.Code {

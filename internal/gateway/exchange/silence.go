@@ -9,8 +9,8 @@ import (
 const (
 	// A line is examined once it has left a brief call without any response for quietFor.
 	quietFor = 30 * time.Millisecond
-	// It is silent if it has sent nothing leastPatience after the second node's answer, or patienceFactor times its usual latency or that node's.
-	leastPatience, patienceFactor = 60 * time.Millisecond, 3
+	// It is silent if it has sent nothing minSilence after the second node's answer, or silenceFactor times its usual latency or that node's.
+	minSilence, silenceFactor = 60 * time.Millisecond, 3
 	// probeTimeout and probeInterval are for a line that is down.
 	probeTimeout, probeInterval = 10 * time.Second, 100 * time.Millisecond
 )
@@ -52,7 +52,7 @@ func (p *Pool) examine(at int, s *stream, usual time.Duration) {
 	if !witness.answersProbe() {
 		return
 	}
-	deadline := time.Now().Add(max(leastPatience, patienceFactor*max(usual, time.Since(began))))
+	deadline := time.Now().Add(max(minSilence, silenceFactor*max(usual, time.Since(began))))
 	for ; time.Now().Before(deadline); time.Sleep(lookEvery) {
 		if s.alive.Err() != nil || s.hasHeardSince(began) {
 			return

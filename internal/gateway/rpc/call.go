@@ -47,8 +47,8 @@ type call struct {
 	outBytes, written int
 	// credit is what the client has added to the stream's window, less what has been sent.
 	credit int
-	// stalledPulses counts how long the call has waited for its client.
-	stalledPulses int
+	// stalledChecks counts how long the call has waited for its client.
+	stalledChecks int
 	// wantsHeaders says that the response's headers are due even without a message.
 	wantsHeaders, sentHeaders bool
 	// finished says that result follows the messages.
@@ -90,7 +90,7 @@ func (c *call) receive(data []byte, length int, last bool) (request []byte) {
 	}
 	c.inEnded = last
 	if !c.taken && len(data) > 0 {
-		c.stalledPulses = 0
+		c.stalledChecks = 0
 	}
 	if c.finished {
 		return nil

@@ -18,8 +18,8 @@ const (
 	maxCalls = 16384
 	// grace is how long an evicted client has to take its answers, and how long any client has to hang up after the server.
 	grace = 2 * time.Second
-	// drainPatience is how long a draining connection waits to hear that its client makes no more calls.
-	drainPatience = 5 * time.Second
+	// drainTimeout is how long a draining connection waits to hear that its client makes no more calls.
+	drainTimeout = 5 * time.Second
 )
 
 // The server's pings ask whether the client is alive, or whether it has read the notice that the connection is draining.
@@ -43,8 +43,8 @@ const (
 type conn struct {
 	*Server
 	socket net.Conn
-	// account is in the clients' pool, and asStranger in the strangers'.
-	account, asStranger *memory.Account
+	// account is in the clients' pool, and asUnauthenticated in the strangers'.
+	account, asUnauthenticated *memory.Account
 	// wake tells the writer that there is work.
 	wake chan struct{}
 
@@ -66,9 +66,9 @@ type conn struct {
 	// expiry fires at expiresAt, which is no later than any translated call must be given up. That is zero if none must.
 	expiry    *time.Timer
 	expiresAt time.Time
-	// pulse fires several times in each timeout. It counts how long the client has sent nothing, and how long it has made no call.
-	pulse        *time.Timer
-	silentPulses int
+	// keepalive fires several times in each timeout. It counts how long the client has sent nothing, and how long it has made no call.
+	keepalive    *time.Timer
+	silentChecks int
 	idle         time.Duration
 }
 
@@ -76,7 +76,7 @@ func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{Server: s, socket: socket, wake: make(chan struct{}, 1), calls: map[uint32]*call{}}
 	c.output = output{window: initialWindow, streamWindow: initialWindow, hasRoom: sync.NewCond(&c.mu)}
 	c.account = s.config.Memory.Open(func() { go c.evict() })
-	c.asStranger = s.config.Strangers.Open(func() { go c.evict() })
+	c.asUnauthenticated = s.config.Unauthenticated.Open(func() { go c.evict() })
 	return c
 }
 
@@ -109,7 +109,7 @@ func (c *conn) greeted() {
 	if c.phase == greeting {
 		c.phase = serving
 		_ = c.socket.SetReadDeadline(time.Time{})
-		c.pulse = time.AfterFunc(c.config.Timeout/pulsesPerTimeout, c.checkPulse)
+		c.keepalive = time.AfterFunc(c.config.Timeout/checksPerTimeout, c.checkKeepalive)
 		if c.drainIsDue {
 			c.beginDrain()
 		}
@@ -145,7 +145,7 @@ func (c *conn) beginDrain() {
 	c.phase = draining
 	c.goAway(lastPossibleStream, http2.ErrCodeNo)
 	c.ping(0, drainPing)
-	time.AfterFunc(drainPatience, func() {
+	time.AfterFunc(drainTimeout, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.takeNoMoreCalls(http2.ErrCodeNo)
@@ -229,13 +229,13 @@ func (c *conn) end() bool {
 	}
 	c.answered = nil
 	c.ready = nil
-	for _, timer := range []*time.Timer{c.expiry, c.pulse} {
+	for _, timer := range []*time.Timer{c.expiry, c.keepalive} {
 		if timer != nil {
 			timer.Stop()
 		}
 	}
 	c.account.Close()
-	c.asStranger.Close()
+	c.asUnauthenticated.Close()
 	c.hasRoom.Broadcast()
 	notify(c.wake)
 	return true

@@ -27,10 +27,10 @@ func TestTheMarginCoversARoundedTimeout(t *testing.T) {
 
 func TestAConnectionSpendsLittleOfItsTimeWaitingForAProvider(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx := context.WithValue(t.Context(), patienceKey{}, new(patience))
+		ctx := context.WithValue(t.Context(), waitBudgetKey{}, new(waitBudget))
 		began := time.Now()
 		for range 100 {
-			Patiently(ctx, func(ctx context.Context) { <-ctx.Done() })
+			WithWaitBudget(ctx, func(ctx context.Context) { <-ctx.Done() })
 		}
 		require.Equal(t, longestWait, time.Since(began))
 	})

@@ -13,13 +13,13 @@ const (
 )
 
 // A patience belongs to the reader of one connection.
-type patience struct{ restsUntil time.Time }
+type waitBudget struct{ restsUntil time.Time }
 
-type patienceKey struct{}
+type waitBudgetKey struct{}
 
-// Patiently is for Config.Admit, with its context. If the connection can afford to wait, it calls wait with a context that bounds that.
-func Patiently(ctx context.Context, wait func(context.Context)) {
-	p := ctx.Value(patienceKey{}).(*patience)
+// WithWaitBudget is for Config.Admit, with its context. If the connection can afford to wait, it calls wait with a context that bounds that.
+func WithWaitBudget(ctx context.Context, wait func(context.Context)) {
+	p := ctx.Value(waitBudgetKey{}).(*waitBudget)
 	began := time.Now()
 	if began.Before(p.restsUntil) {
 		return

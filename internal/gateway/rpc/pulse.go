@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	pulsesPerTimeout = 6
+	checksPerTimeout = 6
 	// A silent client is pinged after two timeouts, and is taken for dead after three.
-	pingAfter, deadAfter = 2 * pulsesPerTimeout, 3 * pulsesPerTimeout
+	pingAfter, deadAfter = 2 * checksPerTimeout, 3 * checksPerTimeout
 )
 
 var (
@@ -20,25 +20,25 @@ var (
 	unread       = api.Failure(api.Code_UNKNOWN, "the client has left its answer unread, and a write may have taken effect: repeat it with the same request id")
 )
 
-// checkPulse ends whatever has waited too long for the client.
-func (c *conn) checkPulse() {
+// checkKeepalive ends whatever has waited too long for the client.
+func (c *conn) checkKeepalive() {
 	c.mu.Lock()
-	c.silentPulses++
-	if c.silentPulses == pingAfter {
+	c.silentChecks++
+	if c.silentChecks == pingAfter {
 		c.ping(0, alivePing)
 	}
 	if len(c.calls) == 0 {
-		c.idle += c.config.Timeout / pulsesPerTimeout
+		c.idle += c.config.Timeout / checksPerTimeout
 	}
 	now := time.Now()
 	for _, call := range c.calls {
-		call.checkPulse(now)
+		call.checkKeepalive(now)
 	}
 	c.sentData = false
-	dead := c.silentPulses >= deadAfter
+	dead := c.silentChecks >= deadAfter
 	idle := c.idle > c.config.Idle
 	if c.phase != over {
-		c.pulse.Reset(c.config.Timeout / pulsesPerTimeout)
+		c.keepalive.Reset(c.config.Timeout / checksPerTimeout)
 	}
 	c.mu.Unlock()
 	if dead {
@@ -48,16 +48,16 @@ func (c *conn) checkPulse() {
 	}
 }
 
-// checkPulse ends the call if its client has for a whole timeout taken nothing of its answer, or sent nothing of its request.
-func (c *call) checkPulse(now time.Time) {
+// checkKeepalive ends the call if its client has for a whole timeout taken nothing of its answer, or sent nothing of its request.
+func (c *call) checkKeepalive(now time.Time) {
 	lacksRequest := !c.taken && !c.finished && !c.inEnded
 	awaitsTurn := c.conn.sentData && c.conn.streamWindow+c.credit > 0
 	if !lacksRequest && (len(c.out) == 0 || awaitsTurn) {
-		c.stalledPulses = 0
+		c.stalledChecks = 0
 		return
 	}
-	c.stalledPulses++
-	stalled := c.stalledPulses > pulsesPerTimeout
+	c.stalledChecks++
+	stalled := c.stalledChecks > checksPerTimeout
 	if lacksRequest && (stalled || !c.deadline.IsZero() && now.After(c.deadline)) {
 		c.abandon(errNoRequest)
 	} else if stalled {

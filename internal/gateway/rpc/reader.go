@@ -17,7 +17,7 @@ import (
 
 const (
 	// A client that has had no call admitted gets the smaller buffer.
-	readBufferBytes, strangersBufferBytes = 32 << 10, 1 << 10
+	readBufferBytes, unauthenticatedBufferBytes = 32 << 10, 1 << 10
 	// maxSettings is three times as many as exist.
 	maxSettings = 32
 	// A client that has been sent nothing may ping once in pingInterval, and is dismissed if it is early more than maxEarlyPings times.
@@ -55,8 +55,8 @@ type reader struct {
 }
 
 func newReader(c *conn, link net.Conn) *reader {
-	r := &reader{conn: c, in: bufio.NewReaderSize(link, strangersBufferBytes), paysForHeaders: c.asStranger}
-	r.base = memory.WithAccount(context.WithValue(context.Background(), patienceKey{}, new(patience)), c.account)
+	r := &reader{conn: c, in: bufio.NewReaderSize(link, unauthenticatedBufferBytes), paysForHeaders: c.asUnauthenticated}
+	r.base = memory.WithAccount(context.WithValue(context.Background(), waitBudgetKey{}, new(waitBudget)), c.account)
 	r.frames = http2.NewFramer(nil, r)
 	r.frames.SetMaxReadFrameSize(maxFrameBytes)
 	r.frames.SetReuseFrames()
@@ -151,7 +151,7 @@ func (r *reader) handle(frame http2.Frame) error {
 // lock takes the connection's mutex for a frame. Most frames can cause one in return, so it waits while the client leaves many of those unread.
 func (r *reader) lock() {
 	r.mu.Lock()
-	r.silentPulses = 0
+	r.silentChecks = 0
 	for len(r.control) > maxControlBytes && r.phase != over {
 		r.hasRoom.Wait()
 	}
@@ -239,11 +239,11 @@ func (r *reader) readData(f *http2.DataFrame) {
 func (r *reader) recognize() bool {
 	if r.known {
 		return true
-	} else if r.config.KeepPlace != nil && !r.config.KeepPlace(r.socket, r.conn) {
+	} else if r.config.KeepSlot != nil && !r.config.KeepSlot(r.socket, r.conn) {
 		return false
 	}
 	r.known = true
-	r.asStranger.Close()
+	r.asUnauthenticated.Close()
 	r.paysForHeaders = r.account
 	if r.holdsHeaders {
 		r.paysForHeaders.Hold(openHeadersBytes)

@@ -169,7 +169,7 @@ func (c *call) appendFrames(frames []byte) []byte {
 		frames = appendFrame(frames, http2.FrameData, 0, c.id, rest[:n])
 		conn.window -= n
 		conn.sentData = true
-		c.stalledPulses = 0
+		c.stalledChecks = 0
 		c.credit -= n
 		c.written += n
 		if n == len(rest) {

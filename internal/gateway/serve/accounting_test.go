@@ -25,7 +25,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-const patience = 20 * time.Second
+const waitCtx = 20 * time.Second
 
 // openHeadersBytes is what a connection pays for headers that span several frames.
 const openHeadersBytes = 2 * maxHeaderBytes
@@ -33,9 +33,9 @@ const openHeadersBytes = 2 * maxHeaderBytes
 // A testService has four methods. Idle sends its headers and reads nothing, Leave returns when it is told to, Echo
 // answers each message, and Write stands for a write that is stored and not yet confirmed.
 type testService struct {
-	listener        net.Listener
-	pool, strangers *memory.Pool
-	stored, leave   chan struct{}
+	listener              net.Listener
+	pool, unauthenticated *memory.Pool
+	stored, leave         chan struct{}
 }
 
 var bothWays = &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}
@@ -73,9 +73,9 @@ func startTestServiceOn(t *testing.T, listener net.Listener, rules Rules, budget
 			return nil, status.Error(codes.Aborted, "unknown")
 		})
 	}
-	s.strangers = memory.NewPool(budget, 0)
+	s.unauthenticated = memory.NewPool(budget, 0)
 	rules.Memory = s.pool
-	rules.Strangers = s.strangers
+	rules.Unauthenticated = s.unauthenticated
 	roles := map[string]api.Role{"/Test/Idle": api.RoleRead, "/Test/Leave": api.RoleRead, "/Test/Echo": api.RoleRead, "/Test/Write": api.RoleRead}
 	server := rules.GRPC(roles, nil)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{{MethodName: "Write", Handler: write}}, Streams: []grpc.StreamDesc{
@@ -149,14 +149,14 @@ func TestCallsThatAreOverHoldNothing(t *testing.T) {
 		frames := s.sendUnfinished(t, "/Test/Idle", "good")
 		require.EqualValues(t, 64<<10, s.used())
 		require.NoError(t, frames.WriteRSTStream(1, http2.ErrCodeCancel))
-		require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return s.used() == 0 }, waitCtx, time.Millisecond)
 	})
 	t.Run("answered early", func(t *testing.T) {
 		s := startTestService(t, 1<<20)
 		s.sendUnfinished(t, "/Test/Leave", "good")
 		require.EqualValues(t, 64<<10, s.used())
 		close(s.leave)
-		require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return s.used() == 0 }, waitCtx, time.Millisecond)
 	})
 }
 
@@ -177,7 +177,7 @@ func TestAMessageInTinyFramesIsChargedForItsBufferUntilItIsWhole(t *testing.T) {
 	// The decoded message stays on the call's account.
 	footprint, err := exchange.Footprint(message[5:], new(wrapperspb.BytesValue).ProtoReflect().Descriptor())
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return s.used() == int64(footprint) }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return s.used() == int64(footprint) }, waitCtx, time.Millisecond)
 }
 
 func TestTinyRepliesAreChargedForEachUntilTheyAreWritten(t *testing.T) {
@@ -188,14 +188,14 @@ func TestTinyRepliesAreChargedForEachUntilTheyAreWritten(t *testing.T) {
 	s := startTestService(t, 1<<20)
 	frames := s.openStream(t, "/Test/Echo", "good", http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 	require.NoError(t, frames.WriteData(1, false, make([]byte, replies*emptyMessageBytes)))
-	require.Eventually(t, func() bool { return s.used() == decoded+replies*leastReplyBytes }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return s.used() == decoded+replies*leastReplyBytes }, waitCtx, time.Millisecond)
 
 	require.NoError(t, frames.WriteWindowUpdate(1, replies*emptyMessageBytes))
-	require.Eventually(t, func() bool { return s.used() == decoded }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return s.used() == decoded }, waitCtx, time.Millisecond)
 }
 
 func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
-	const room, strangers = 2, 8
+	const room, unauthenticated = 2, 8
 	s := startTestService(t, room*openHeadersBytes)
 	long := metadata.AppendToOutgoingContext(withToken(t), "long", strings.Repeat("~", 40<<10))
 	rpc, err := s.dial(t).NewStream(long, bothWays, "/Test/Idle")
@@ -203,19 +203,19 @@ func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
 	header, _ := rpc.Header()
 	require.NotNil(t, header)
 	require.Eventually(t, func() bool {
-		used, _ := s.strangers.Stats()
+		used, _ := s.unauthenticated.Stats()
 		return used == 0
-	}, patience, time.Millisecond)
+	}, waitCtx, time.Millisecond)
 
-	for range strangers {
+	for range unauthenticated {
 		frames := http2.NewFramer(say(t, s.listener, http2.ClientPreface), nil)
 		require.NoError(t, frames.WriteSettings())
 		require.NoError(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83}}))
 	}
 	require.Eventually(t, func() bool {
-		_, evictions := s.strangers.Stats()
-		return evictions >= strangers-room
-	}, patience, time.Millisecond)
+		_, evictions := s.unauthenticated.Stats()
+		return evictions >= unauthenticated-room
+	}, waitCtx, time.Millisecond)
 }
 
 func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
@@ -230,10 +230,10 @@ func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
 	}
 	open(withToken(t))
 	for range budget / maxHeaderBytes {
-		s.strangers.Open(func() {}).Hold(maxHeaderBytes)
+		s.unauthenticated.Open(func() {}).Hold(maxHeaderBytes)
 	}
 	open(metadata.AppendToOutgoingContext(withToken(t), "long", strings.Repeat("~", 40<<10)))
-	_, evictions := s.strangers.Stats()
+	_, evictions := s.unauthenticated.Stats()
 	require.Zero(t, evictions)
 }
 
@@ -246,7 +246,7 @@ func TestAStrangerPaysForItsLongHeadersUntilItLeaves(t *testing.T) {
 	require.NoError(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83}}))
 	require.NoError(t, frames.WriteContinuation(1, true, []byte{0x86}))
 	waitUntilRead(t, frames)
-	used, _ := s.strangers.Stats()
+	used, _ := s.unauthenticated.Stats()
 	require.EqualValues(t, openHeadersBytes, used)
 }
 
@@ -280,7 +280,7 @@ func TestIdleCallsAreRefusedBeyondTheirBudget(t *testing.T) {
 		require.NoError(t, open(withToken(t), modest))
 	}
 	hangUp()
-	require.Eventually(t, func() bool { return open(withToken(t), greedy) == nil }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return open(withToken(t), greedy) == nil }, waitCtx, time.Millisecond)
 }
 
 // Stock clients send a call again if it ends with UNAVAILABLE, as all do whose connection breaks.

@@ -10,8 +10,8 @@ import (
 // recheckInterval is how long a call may outlive its credential.
 const recheckInterval = time.Second
 
-// noPatience is a context that has ended.
-var noPatience = func() context.Context {
+// noWait is a context that has ended.
+var noWait = func() context.Context {
 	ctx, end := context.WithCancel(context.Background())
 	end()
 	return ctx
@@ -20,12 +20,12 @@ var noPatience = func() context.Context {
 // authenticate attaches the caller to ctx. It calls end if the credential expires, is revoked or
 // loses a role or a group before ctx ends or release is called. That holds for every kind of call, because polls, awaited results
 // and profiles stay open for as long as streams do. The first check may wait until patience ends.
-func (r *Rules) authenticate(ctx, patience context.Context, authorization string, end context.CancelCauseFunc) (authenticated context.Context, release func()) {
+func (r *Rules) authenticate(ctx, waitCtx context.Context, authorization string, end context.CancelCauseFunc) (authenticated context.Context, release func()) {
 	release = func() {}
 	if r.Identify == nil {
 		return ctx, release
 	}
-	caller := r.Identify(patience, authorization)
+	caller := r.Identify(waitCtx, authorization)
 	if caller.Doubt == nil {
 		// Most calls end before the first check, and so need no goroutine.
 		first := time.AfterFunc(recheckInterval, func() {

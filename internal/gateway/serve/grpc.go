@@ -16,15 +16,15 @@ import (
 // opens the methods below admin, which must submit their requests through gateway.Checked. linger may be nil.
 func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc.Server {
 	config := rpc.Config{
-		KeepPlace: func(socket net.Conn, served rpc.Retirable) bool { return socket.(*countedConn).keepPlace(served) },
-		Memory:    r.Memory, Strangers: r.Strangers, Linger: linger,
+		KeepSlot: func(socket net.Conn, served rpc.Retirable) bool { return socket.(*countedConn).keepSlot(served) },
+		Memory:   r.Memory, Unauthenticated: r.Unauthenticated, Linger: linger,
 		Greeting: r.greeting(), Timeout: r.Timeout, Idle: idleTimeoutFactor * r.Timeout,
 	}
 	if r.Identify != nil {
 		config.Admit = func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (context.Context, func(), *api.Response) {
-			admitted, release := r.authenticate(ctx, noPatience, authorization, end)
+			admitted, release := r.authenticate(ctx, noWait, authorization, end)
 			if api.CallerOf(admitted).Doubt.GetCode() == api.Code_UNAVAILABLE {
-				rpc.Patiently(ctx, func(patience context.Context) { admitted, release = r.authenticate(ctx, patience, authorization, end) })
+				rpc.WithWaitBudget(ctx, func(waitCtx context.Context) { admitted, release = r.authenticate(ctx, waitCtx, authorization, end) })
 			}
 			return admitted, release, api.Refuses(admitted, method, roles[method], api.AnyAction)
 		}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// hallBatch is how many requests a hall reads before others get the thread, which is after about a millisecond.
-	hallBatch = 128
+	// eventLoopBatch is how many requests a hall reads before others get the thread, which is after about a millisecond.
+	eventLoopBatch = 128
 	// lingerFrom is how many requests must be awaited for a hall to linger. With fewer, it would add to their time and save little.
 	lingerFrom = 32
 )
@@ -28,7 +28,7 @@ const (
 // A connection joins after a small request whose handler has called Later, and its goroutine ends. As soon as anything might
 // wait, it leaves, and a new goroutine goes on from that very point. So does one that has been silent for a while, and all
 // timeouts are left to those goroutines.
-type hall struct {
+type eventLoop struct {
 	poller *poller
 	rules  *Rules
 	turns  *Turns
@@ -50,7 +50,7 @@ type hall struct {
 }
 
 // A seat is what a hall knows of a member.
-type seat struct {
+type pollSlot struct {
 	number int32
 	// spoke says that it has had a request answered since the last sweep.
 	spoke, awaited bool
@@ -60,23 +60,23 @@ type seat struct {
 	unwatched bool
 }
 
-// openHalls returns none on a system that has no poller. HTTP takes less than half of a node's time.
-func openHalls(rules *Rules, turns *Turns) (halls []*hall) {
+// openEventLoops returns none on a system that has no poller. HTTP takes less than half of a node's time.
+func openEventLoops(rules *Rules, turns *Turns) (eventLoops []*eventLoop) {
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		p, err := newPoller()
 		if err != nil {
 			break
 		}
-		h := &hall{poller: p, rules: rules, turns: turns, wake: make(chan struct{}, 1)}
-		halls = append(halls, h)
+		h := &eventLoop{poller: p, rules: rules, turns: turns, wake: make(chan struct{}, 1)}
+		eventLoops = append(eventLoops, h)
 		go h.read()
 		go h.write()
 	}
-	return halls
+	return eventLoops
 }
 
 // admit takes over a connection that is between two requests, unless it reports false.
-func (h *hall) admit(c *httpConn) bool {
+func (h *eventLoop) admit(c *httpConn) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.vacant) == 0 {
@@ -84,45 +84,45 @@ func (h *hall) admit(c *httpConn) bool {
 		h.members = append(h.members, nil)
 	}
 	number := h.vacant[len(h.vacant)-1]
-	c.socket.hasty.begin(c.socket.socket)
-	if h.closed || !c.isDrained() || h.poller.watch(c.socket.hasty.raw, number) != nil {
-		c.socket.hasty.on = false
+	c.socket.nonblocking.begin(c.socket.socket)
+	if h.closed || !c.isDrained() || h.poller.watch(c.socket.nonblocking.raw, number) != nil {
+		c.socket.nonblocking.on = false
 		return false
 	}
 	h.vacant = h.vacant[:len(h.vacant)-1]
 	h.members[number] = c
-	c.seat = seat{number: number, spoke: true}
+	c.pollSlot = pollSlot{number: number, spoke: true}
 	return true
 }
 
 // dismiss gives a member a goroutine, which begins with next.
-func (h *hall) dismiss(c *httpConn, next func() (goOn bool)) {
+func (h *eventLoop) dismiss(c *httpConn, next func() (goOn bool)) {
 	h.unwatch(c)
-	h.members[c.seat.number] = nil
-	h.vacant = append(h.vacant, c.seat.number)
-	c.socket.hasty.on = false
+	h.members[c.pollSlot.number] = nil
+	h.vacant = append(h.vacant, c.pollSlot.number)
+	c.socket.nonblocking.on = false
 	go c.run(func() bool {
 		c.socket.sendRest(h.rules.Timeout)
 		return next()
 	})
 }
 
-func (h *hall) unwatch(c *httpConn) {
-	if !c.seat.unwatched {
-		c.seat.unwatched = true
-		h.poller.unwatch(c.socket.hasty.raw)
+func (h *eventLoop) unwatch(c *httpConn) {
+	if !c.pollSlot.unwatched {
+		c.pollSlot.unwatched = true
+		h.poller.unwatch(c.socket.nonblocking.raw)
 	}
 }
 
 // read lasts until the poller is closed.
-func (h *hall) read() {
+func (h *eventLoop) read() {
 	sweepEvery := h.rules.greeting()
 	h.poller.setDeadline(time.Now().Add(sweepEvery))
 	for {
-		switch seats, err := h.poller.await(); {
+		switch pollSlots, err := h.poller.await(); {
 		case err == nil:
-			h.turns.await((len(seats) + requestsPerTurn - 1) / requestsPerTurn)
-			if awaited := h.readAll(seats); awaited >= lingerFrom && len(seats) < hallBatch && h.rules.Linger != nil {
+			h.turns.await((len(pollSlots) + requestsPerTurn - 1) / requestsPerTurn)
+			if awaited := h.readAll(pollSlots); awaited >= lingerFrom && len(pollSlots) < eventLoopBatch && h.rules.Linger != nil {
 				time.Sleep(h.rules.Linger())
 			} else {
 				runtime.Gosched()
@@ -138,29 +138,29 @@ func (h *hall) read() {
 	}
 }
 
-func (h *hall) readAll(seats []int32) (awaited int) {
+func (h *eventLoop) readAll(pollSlots []int32) (awaited int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	heard := make([]*httpConn, 0, hallBatch)
-	for _, number := range seats {
-		if c := h.members[number]; c != nil && c.seat.awaited {
+	heard := make([]*httpConn, 0, eventLoopBatch)
+	for _, number := range pollSlots {
+		if c := h.members[number]; c != nil && c.pollSlot.awaited {
 			h.unwatch(c) // It has hung up, or sent its next request early.
-		} else if c != nil && !c.seat.heard {
-			c.seat.heard = true
+		} else if c != nil && !c.pollSlot.heard {
+			c.pollSlot.heard = true
 			heard = append(heard, c)
 		}
 	}
 	for i, c := range heard {
 		fetchAhead(heard[i+1:])
-		c.seat.heard = false
+		c.pollSlot.heard = false
 		h.readRequest(c)
 	}
 	return h.awaited
 }
 
-func (h *hall) readRequest(c *httpConn) {
+func (h *eventLoop) readRequest(c *httpConn) {
 	defer h.survive(c)
-	if err := c.fill(1); err == errWouldWait && len(c.socket.hasty.unsent) == 0 {
+	if err := c.fill(1); err == errWouldWait && len(c.socket.nonblocking.unsent) == 0 {
 		return
 	} else if err != nil || !c.hasWholeHead() || !c.state.CompareAndSwap(idle, active) {
 		h.dismiss(c, c.resume)
@@ -172,7 +172,7 @@ func (h *hall) readRequest(c *httpConn) {
 		h.dismiss(c, c.awaitAndConclude)
 	} else if c.later != nil {
 		recycle(&c.request.Header)
-		c.seat.awaited = true
+		c.pollSlot.awaited = true
 		h.awaited++
 	} else {
 		h.conclude(c)
@@ -180,7 +180,7 @@ func (h *hall) readRequest(c *httpConn) {
 }
 
 // survive keeps a handler's panic to its own connection.
-func (h *hall) survive(c *httpConn) {
+func (h *eventLoop) survive(c *httpConn) {
 	if failure := recover(); failure != nil {
 		c.logPanic(failure)
 		h.dismiss(c, func() bool { return false })
@@ -188,7 +188,7 @@ func (h *hall) survive(c *httpConn) {
 }
 
 // ready says that a member's answer can be written. It is safe on any goroutine.
-func (h *hall) ready(c *httpConn) {
+func (h *eventLoop) ready(c *httpConn) {
 	h.answers.Lock()
 	defer h.answers.Unlock()
 	h.answers.ready = append(h.answers.ready, c)
@@ -198,7 +198,7 @@ func (h *hall) ready(c *httpConn) {
 }
 
 // write lasts until the hall is closed and empty.
-func (h *hall) write() {
+func (h *eventLoop) write() {
 	var ready []*httpConn
 	for done := false; !done; {
 		<-h.wake
@@ -216,37 +216,37 @@ func (h *hall) write() {
 	}
 }
 
-func (h *hall) writeAnswer(c *httpConn) {
-	if !c.seat.awaited {
+func (h *eventLoop) writeAnswer(c *httpConn) {
+	if !c.pollSlot.awaited {
 		return // Its handler has panicked after it called Later.
 	}
 	defer h.survive(c)
-	c.seat.awaited = false
+	c.pollSlot.awaited = false
 	h.awaited--
 	h.conclude(c)
 }
 
-func (h *hall) conclude(c *httpConn) {
+func (h *eventLoop) conclude(c *httpConn) {
 	if !c.conclude() {
-		h.dismiss(c, c.part)
-	} else if h.closed || c.seat.unwatched || !c.isDrained() {
+		h.dismiss(c, c.closeGracefully)
+	} else if h.closed || c.pollSlot.unwatched || !c.isDrained() {
 		h.dismiss(c, func() bool { return true })
 	} else {
-		c.seat.spoke = true
+		c.pollSlot.spoke = true
 		c.rest()
 	}
 }
 
 // sweep dismisses the members that have been silent since the last time, or all that can leave if the hall is closing.
-func (h *hall) sweep(closing bool) {
+func (h *eventLoop) sweep(closing bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.closed = closing
 	for _, c := range h.members {
 		switch {
-		case c == nil || c.seat.awaited:
-		case c.seat.spoke && !closing:
-			c.seat.spoke = false
+		case c == nil || c.pollSlot.awaited:
+		case c.pollSlot.spoke && !closing:
+			c.pollSlot.spoke = false
 		default:
 			h.dismiss(c, c.resume)
 		}
@@ -269,16 +269,16 @@ func fetchAhead(next []*httpConn) {
 
 // fill reads the socket at most once, to have so many bytes buffered.
 func (c *httpConn) fill(bytes int) error {
-	c.socket.hasty.mayRead = true
+	c.socket.nonblocking.mayRead = true
 	_, err := c.in.Peek(bytes)
-	c.socket.hasty.mayRead = false
+	c.socket.nonblocking.mayRead = false
 	return err
 }
 
 // isDrained reports that no buffer above the socket holds anything, of which a poller would know nothing.
 func (c *httpConn) isDrained() bool {
 	_, err := c.in.Peek(1)
-	return err == errWouldWait && len(c.socket.hasty.unsent) == 0
+	return err == errWouldWait && len(c.socket.nonblocking.unsent) == 0
 }
 
 func (c *httpConn) hasWholeHead() bool {

@@ -10,8 +10,8 @@ import (
 // errWouldWait is a temporary net.Error, after which TLS can go on reading.
 var errWouldWait error = syscall.EAGAIN
 
-// A hastySocket is a socket as a hall uses it. It never waits.
-type hastySocket struct {
+// A nonblockingSocket is a socket as a hall uses it. It never waits.
+type nonblockingSocket struct {
 	on bool
 	// mayRead allows one system call. Without it a read finds nothing.
 	mayRead bool
@@ -26,7 +26,7 @@ type hastySocket struct {
 	err           error
 }
 
-func (s *hastySocket) begin(socket *net.TCPConn) {
+func (s *nonblockingSocket) begin(socket *net.TCPConn) {
 	s.on = true
 	if s.raw == nil {
 		s.raw, _ = socket.SyscallConn() // It fails only for a nil socket.
@@ -35,7 +35,7 @@ func (s *hastySocket) begin(socket *net.TCPConn) {
 	}
 }
 
-func (s *hastySocket) transfer(move func(fd uintptr), data []byte) (int, error) {
+func (s *nonblockingSocket) transfer(move func(fd uintptr), data []byte) (int, error) {
 	s.data = data
 	err := s.raw.Control(move)
 	s.data = nil
@@ -45,7 +45,7 @@ func (s *hastySocket) transfer(move func(fd uintptr), data []byte) (int, error) 
 	return s.moved, s.err
 }
 
-func (s *hastySocket) Read(p []byte) (int, error) {
+func (s *nonblockingSocket) Read(p []byte) (int, error) {
 	if !s.mayRead {
 		return 0, errWouldWait
 	}
@@ -57,7 +57,7 @@ func (s *hastySocket) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *hastySocket) Write(p []byte) (n int, err error) {
+func (s *nonblockingSocket) Write(p []byte) (n int, err error) {
 	if len(s.unsent) == 0 {
 		n, err = s.transfer(s.send, p)
 	}
@@ -70,12 +70,12 @@ func (s *hastySocket) Write(p []byte) (n int, err error) {
 
 // sendRest sends what a hall could not. It closes the connection if it fails.
 func (c *countedConn) sendRest(timeout time.Duration) {
-	if len(c.hasty.unsent) == 0 {
+	if len(c.nonblocking.unsent) == 0 {
 		return
 	}
 	_ = c.SetWriteDeadline(time.Now().Add(timeout + timeout/16)) // No earlier than a timeoutConn takes it to be.
-	if _, err := c.Write(c.hasty.unsent); err != nil {
+	if _, err := c.Write(c.nonblocking.unsent); err != nil {
 		_ = c.Close()
 	}
-	c.hasty.unsent = nil
+	c.nonblocking.unsent = nil
 }

@@ -60,12 +60,12 @@ func TestARequestWithTooManyHeaderLinesIsRefused(t *testing.T) {
 }
 
 func TestStrangersHeadersAreBoundedTogether(t *testing.T) {
-	const budget, each, strangers = 256 << 10, 50 << 10, 20
+	const budget, each, unauthenticated = 256 << 10, 50 << 10, 20
 	long := "POST / HTTP/1.1\nHost: a\nContent-Length: 1\nLong: " + strings.Repeat("x", each)
 	for name, request := range map[string]string{"unfinished": long, "waiting for a body": long + "\n\n"} {
 		t.Run(name, func(t *testing.T) {
 			rules := patient()
-			rules.Strangers = memory.NewPool(budget, 0)
+			rules.Unauthenticated = memory.NewPool(budget, 0)
 			listener := listen(t, 100)
 			arrived := make(chan struct{})
 			go rules.HTTP(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -77,13 +77,13 @@ func TestStrangersHeadersAreBoundedTogether(t *testing.T) {
 			known := say(t, listener, long+strings.Repeat("x", 10<<10)+"\nAuthorization: good\n\n")
 			<-arrived
 
-			for range strangers {
+			for range unauthenticated {
 				say(t, listener, request)
 			}
 			require.Eventually(t, func() bool {
-				_, evictions := rules.Strangers.Stats()
-				return evictions >= strangers-budget/each
-			}, patience, time.Millisecond)
+				_, evictions := rules.Unauthenticated.Stats()
+				return evictions >= unauthenticated-budget/each
+			}, waitCtx, time.Millisecond)
 			_, err := io.WriteString(known, "1")
 			require.NoError(t, err)
 			require.Equal(t, []int{200}, statuses(t, known, 1))

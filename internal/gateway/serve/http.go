@@ -48,14 +48,14 @@ func (h *HTTP) Serve(listener net.Listener) error {
 	h.mu.Lock()
 	h.listener = listener
 	h.mu.Unlock()
-	halls := openHalls(&h.rules, listener.(*boundedListener).places.Turns)
-	for _, hall := range halls {
-		defer hall.poller.close()
+	eventLoops := openEventLoops(&h.rules, listener.(*boundedListener).slots.Turns)
+	for _, eventLoop := range eventLoops {
+		defer eventLoop.poller.close()
 	}
 	for !h.stopping.Load() {
 		socket, err := listener.Accept()
 		if err == nil {
-			h.open(socket.(*countedConn), halls)
+			h.open(socket.(*countedConn), eventLoops)
 		} else if !h.stopping.Load() {
 			return err
 		}
@@ -63,18 +63,18 @@ func (h *HTTP) Serve(listener net.Listener) error {
 	return http.ErrServerClosed
 }
 
-func (h *HTTP) open(socket *countedConn, halls []*hall) {
+func (h *HTTP) open(socket *countedConn, eventLoops []*eventLoop) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.stopping.Load() {
 		_ = socket.Close()
 		return
 	}
-	var itsHall *hall
-	if len(halls) > 0 {
-		itsHall = halls[rand.N(len(halls))]
+	var itsEventLoop *eventLoop
+	if len(eventLoops) > 0 {
+		itsEventLoop = eventLoops[rand.N(len(eventLoops))]
 	}
-	c := newHTTPConn(h, socket, itsHall)
+	c := newHTTPConn(h, socket, itsEventLoop)
 	h.conns[c] = struct{}{}
 	go c.serve()
 }

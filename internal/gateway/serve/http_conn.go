@@ -18,17 +18,17 @@ import (
 )
 
 const (
-	// partingTime is how long a client that may still be sending has to read its last answer.
-	partingTime = 500 * time.Millisecond
-	// firstRequestPatience is how long a server that is stopping waits for a new connection's first request.
-	firstRequestPatience = 5 * time.Second
+	// lingeringCloseTime is how long a client that may still be sending has to read its last answer.
+	lingeringCloseTime = 500 * time.Millisecond
+	// firstRequestTimeout is how long a server that is stopping waits for a new connection's first request.
+	firstRequestTimeout = 5 * time.Second
 )
 
-const noPlaceProblem = `{"type":"about:blank","title":"RESOURCE_EXHAUSTED","status":503,"detail":"this node has no room for more connections"}` + "\n"
+const noSlotProblem = `{"type":"about:blank","title":"RESOURCE_EXHAUSTED","status":503,"detail":"this node has no room for more connections"}` + "\n"
 
-// noPlace is the whole answer to a connection that gets no place, or loses it.
-var noPlace = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n"+
-	"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(noPlaceProblem), noPlaceProblem)
+// noSlot is the whole answer to a connection that gets no place, or loses it.
+var noSlot = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n"+
+	"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(noSlotProblem), noSlotProblem)
 
 // The states of a connection, as far as a server that is stopping needs them.
 const (
@@ -46,8 +46,8 @@ type httpConn struct {
 	// used says that a request has ended since StayedIdle.
 	used   atomic.Bool
 	opened time.Time
-	// account pays for the request in the clients' pool, and asStranger for its headers until their sender is known.
-	account, asStranger *memory.Account
+	// account pays for the request in the clients' pool, and asUnauthenticated for its headers until their sender is known.
+	account, asUnauthenticated *memory.Account
 	// base is the context that those of the requests are made from.
 	base context.Context
 
@@ -72,20 +72,20 @@ type httpConn struct {
 	aside, later func()
 	ready        chan struct{}
 
-	// hall may be nil. suitsHall says that the latest request could have been served there.
-	hall      *hall
-	seat      seat
-	suitsHall bool
+	// eventLoop may be nil. suitsEventLoop says that the latest request could have been served there.
+	eventLoop      *eventLoop
+	pollSlot       pollSlot
+	suitsEventLoop bool
 	// These say that later is due, to a member and to any other connection.
-	tellHall, tellGoroutine func()
+	tellEventLoop, tellGoroutine func()
 }
 
-func newHTTPConn(h *HTTP, socket *countedConn, hall *hall) *httpConn {
-	c := &httpConn{HTTP: h, socket: socket, opened: time.Now(), hall: hall, ready: make(chan struct{}, 1)}
-	c.tellHall = func() { hall.ready(c) }
+func newHTTPConn(h *HTTP, socket *countedConn, eventLoop *eventLoop) *httpConn {
+	c := &httpConn{HTTP: h, socket: socket, opened: time.Now(), eventLoop: eventLoop, ready: make(chan struct{}, 1)}
+	c.tellEventLoop = func() { eventLoop.ready(c) }
 	c.tellGoroutine = func() { notify(c.ready) }
 	c.account = h.rules.Memory.Open(func() { go c.abort() })
-	c.asStranger = h.rules.Strangers.Open(func() { go c.abort() })
+	c.asUnauthenticated = h.rules.Unauthenticated.Open(func() { go c.abort() })
 	c.base = memory.WithAccount(context.Background(), c.account)
 	c.request = requestReader{conn: c, remoteAddress: socket.RemoteAddr().String()}
 	c.response.conn = c
@@ -98,7 +98,7 @@ func (c *httpConn) closeIfIdle() {
 	if peekInput(c.socket.socket, make([]byte, 1)) > 0 {
 		return
 	}
-	if c.state.CompareAndSwap(idle, closed) || time.Since(c.opened) > firstRequestPatience && c.state.CompareAndSwap(unused, closed) {
+	if c.state.CompareAndSwap(idle, closed) || time.Since(c.opened) > firstRequestTimeout && c.state.CompareAndSwap(unused, closed) {
 		c.abort()
 	}
 }
@@ -118,7 +118,7 @@ func (c *httpConn) run(first func() bool) {
 	}()
 	for goOn := first(); goOn; goOn = c.resume() {
 		c.rest()
-		joined = c.suitsHall && c.hall != nil && c.known && c.watched == nil && c.hall.admit(c)
+		joined = c.suitsEventLoop && c.eventLoop != nil && c.known && c.watched == nil && c.eventLoop.admit(c)
 		if joined {
 			return
 		}
@@ -134,7 +134,7 @@ func (c *httpConn) logPanic(failure any) {
 
 func (c *httpConn) close() {
 	c.endRequest()
-	c.asStranger.Close()
+	c.asUnauthenticated.Close()
 	c.account.Close()
 	c.abort()
 	c.forget(c)
@@ -204,7 +204,7 @@ func (c *httpConn) serveRequest() bool {
 func (c *httpConn) refuse(err error) bool {
 	if refusal, ok := errors.AsType[*malformed](err); ok {
 		refusal.writeTo(c.link)
-		return c.part()
+		return c.closeGracefully()
 	}
 	return c.socket.isDisplaced() && c.turnAway()
 }
@@ -226,7 +226,7 @@ func (c *httpConn) awaitAndConclude() bool {
 	if c.later != nil {
 		<-c.ready
 	}
-	return c.conclude() || c.part()
+	return c.conclude() || c.closeGracefully()
 }
 
 // conclude sends the answer, and reports whether another request may follow.
@@ -235,7 +235,7 @@ func (c *httpConn) conclude() bool {
 		c.later = nil
 		later()
 	} else {
-		c.suitsHall = false
+		c.suitsEventLoop = false
 	}
 	c.endRequest()
 	goOn := c.response.finish()
@@ -268,7 +268,7 @@ func (c *httpConn) awaitInput() (err error) {
 func (c *httpConn) handle() bool {
 	req := &c.request.Request
 	c.response.begin()
-	c.suitsHall = c.hasSmallBody()
+	c.suitsEventLoop = c.hasSmallBody()
 	if req.Host != c.allowedHost {
 		if !c.rules.Hosts.allow(req.Host) {
 			refuseHost(&c.response)
@@ -277,12 +277,12 @@ func (c *httpConn) handle() bool {
 		c.allowedHost = strings.Clone(req.Host)
 	}
 	ctx := c.authenticate(req)
-	if c.inHall() && !api.Known(ctx) {
+	if c.inEventLoop() && !api.Known(ctx) {
 		c.endRequest()
 		return false
 	}
 	if api.Known(ctx) {
-		c.known = c.known || c.socket.keepPlace(c)
+		c.known = c.known || c.socket.keepSlot(c)
 		if !c.known {
 			return false
 		}
@@ -292,7 +292,7 @@ func (c *httpConn) handle() bool {
 	return true
 }
 
-func (c *httpConn) inHall() bool { return c.socket.hasty.on }
+func (c *httpConn) inEventLoop() bool { return c.socket.nonblocking.on }
 
 // authenticate returns the context of a request, which lasts until endRequest.
 func (c *httpConn) authenticate(req *http.Request) (ctx context.Context) {
@@ -305,11 +305,11 @@ func (c *httpConn) authenticate(req *http.Request) (ctx context.Context) {
 		}
 	}
 	ctx, c.end = context.WithCancelCause(c.base)
-	patience := ctx
-	if c.inHall() {
-		patience = noPatience
+	waitCtx := ctx
+	if c.inEventLoop() {
+		waitCtx = noWait
 	}
-	ctx, c.release = c.rules.authenticate(ctx, patience, authorization, c.end)
+	ctx, c.release = c.rules.authenticate(ctx, waitCtx, authorization, c.end)
 	return ctx
 }
 
@@ -333,17 +333,17 @@ func (c *httpConn) watchIfWanted() {
 
 // turnAway refuses the request that a displaced connection has sent or is about to send. It returns false.
 func (c *httpConn) turnAway() bool {
-	_, _ = io.WriteString(c.link, noPlace)
-	return c.part()
+	_, _ = io.WriteString(c.link, noSlot)
+	return c.closeGracefully()
 }
 
-// part ends the connection after an answer, and returns false. A socket that is closed with unread
+// closeGracefully ends the connection after an answer, and returns false. A socket that is closed with unread
 // data is reset, and the client could then lose that answer.
-func (c *httpConn) part() bool {
+func (c *httpConn) closeGracefully() bool {
 	c.account.Close()
-	c.asStranger.Close()
+	c.asUnauthenticated.Close()
 	if c.link.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(partingTime))
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingeringCloseTime))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	return false

@@ -104,7 +104,7 @@ func (r *requestReader) readHead() (string, error) {
 		}
 		head = append(head, part...)
 		if size := cap(head) - usualHeadBytes + max(0, lines-usualFields)*fieldBytes; size > r.held {
-			r.conn.asStranger.Hold(size - r.held)
+			r.conn.asUnauthenticated.Hold(size - r.held)
 			r.held = size
 		}
 		if err != nil {
@@ -201,7 +201,7 @@ func (r *requestReader) findBody() error {
 
 // refund gives back what the headers hold, once their sender is known or the request is over.
 func (r *requestReader) refund() {
-	r.conn.asStranger.Drop(r.held)
+	r.conn.asUnauthenticated.Drop(r.held)
 	r.held = 0
 }
 

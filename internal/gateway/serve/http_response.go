@@ -57,7 +57,7 @@ func (w *response) IsSecure() bool { return w.conn.rules.TLS != nil }
 
 // Aside runs the rest of a handler where it may wait, and may write much. The handler must do nothing after it.
 func (w *response) Aside(rest func()) {
-	if w.conn.inHall() {
+	if w.conn.inEventLoop() {
 		w.conn.aside = rest
 	} else {
 		rest()
@@ -68,8 +68,8 @@ func (w *response) Aside(rest func()) {
 // called. That must happen once, on any goroutine. The request's headers are gone by then.
 func (w *response) Later(finish func()) (ready func()) {
 	w.conn.later = finish
-	if w.conn.inHall() {
-		return w.conn.tellHall
+	if w.conn.inEventLoop() {
+		return w.conn.tellEventLoop
 	}
 	return w.conn.tellGoroutine
 }

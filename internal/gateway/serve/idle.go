@@ -14,27 +14,27 @@ import (
 const shedEvery, leastIdleLooks = 250 * time.Millisecond, 4
 
 // A tenure is the stay of a connection that has shown a token.
-type tenure struct {
+type connLifetime struct {
 	rpc.Retirable
 	looks, idleLooks int
 }
 
-// keepPlace makes sure that no stranger displaces the connection. It reports false if it is too late for that.
-func (c *countedConn) keepPlace(served rpc.Retirable) bool {
+// keepSlot makes sure that no stranger displaces the connection. It reports false if it is too late for that.
+func (c *countedConn) keepSlot(served rpc.Retirable) bool {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.strangers.Remove(c.asStranger)
+	l.unauthenticated.Remove(c.asUnauthenticated)
 	l.notify()
 	if !c.displaced && !c.gone {
-		l.known[c] = &tenure{Retirable: served}
+		l.known[c] = &connLifetime{Retirable: served}
 		l.shedIfCrowded()
 	}
 	return !c.displaced
 }
 
 func (l *boundedListener) shedIfCrowded() {
-	if !l.shedding && l.places.Kept > 0 && len(l.known) > l.places.Kept {
+	if !l.shedding && l.slots.Kept > 0 && len(l.known) > l.slots.Kept {
 		l.shedding = true
 		time.AfterFunc(shedEvery, l.shed)
 	}
@@ -56,8 +56,8 @@ func (l *boundedListener) shed() {
 			steady++
 		}
 	}
-	slices.SortFunc(all, func(a, b *tenure) int { return cmp.Compare(b.idleLooks, a.idleLooks) })
-	for _, t := range all[:max(0, len(all)-l.places.Kept)] {
+	slices.SortFunc(all, func(a, b *connLifetime) int { return cmp.Compare(b.idleLooks, a.idleLooks) })
+	for _, t := range all[:max(0, len(all)-l.slots.Kept)] {
 		if t.idleLooks >= leastIdleLooks {
 			t.Retire()
 		}
@@ -76,10 +76,10 @@ func (l *boundedListener) shed() {
 // pauseForShedding keeps connections from being opened faster than the idle ones can be found. It returns how long those
 // that wait must go on doing so, which is never long enough to have one refused.
 func (l *boundedListener) pauseForShedding() time.Duration {
-	if l.places.Kept == 0 || len(l.known)-l.steady < 2*l.places.Kept {
+	if l.slots.Kept == 0 || len(l.known)-l.steady < 2*l.slots.Kept {
 		return 0
 	}
-	return timeLeft(&l.waiting, l.places.Wait/2)
+	return timeLeft(&l.waiting, l.slots.Wait/2)
 }
 
 // StayedIdle implements rpc.Retirable.

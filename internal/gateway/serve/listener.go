@@ -16,12 +16,12 @@ import (
 const httpConnectionBytes, grpcConnectionBytes, tlsBytes = 40 << 10, 112 << 10, 96 << 10
 
 const (
-	// strangersGrace has room for the round trips of a handshake and a first request.
-	strangersGrace = time.Second
+	// unauthenticatedGrace has room for the round trips of a handshake and a first request.
+	unauthenticatedGrace = time.Second
 	// longestWait is no longer than a request may wait for its shard.
 	longestWait = 5 * time.Second
-	// lastWords is how long a displaced connection stays open for its refusal.
-	lastWords = 250 * time.Millisecond
+	// refusalTime is how long a displaced connection stays open for its refusal.
+	refusalTime = 250 * time.Millisecond
 	// spareSockets is how many connections may wait beside a port that is full.
 	spareSockets = 1024
 	// acceptPause follows a failure to accept a connection, as when the process is out of file descriptors.
@@ -32,10 +32,10 @@ const (
 	untilArrival = time.Duration(math.MaxInt64)
 )
 
-// Places say which connections a port serves. A connection is a stranger's until it shows a valid token.
-type Places struct {
+// Slots say which connections a port serves. A connection is a stranger's until it shows a valid token.
+type Slots struct {
 	// All is how many connections are served at once, and Strangers is how many of those may be strangers'.
-	All, Strangers int
+	All, Unauthenticated int
 	// Kept, unless it is zero, is how many connections that have shown a token may stay open although some are idle.
 	Kept int
 	// Grace is how long a stranger keeps its place although another connection waits for it.
@@ -49,28 +49,28 @@ type Places struct {
 }
 
 // HTTPPlaces returns the places of a port with so many HTTP connections, and with so much memory for those of strangers.
-func (r Rules) HTTPPlaces(all, strangersBytes int) Places {
-	places := r.places(all, strangersBytes, httpConnectionBytes)
+func (r Rules) HTTPSlots(all, unauthenticatedBytes int) Slots {
+	slots := r.slots(all, unauthenticatedBytes, httpConnectionBytes)
 	if r.Identify == nil {
-		places.Strangers = all // Unlike a gRPC client, one of HTTP would notice that its unused connection was closed.
+		slots.Unauthenticated = all // Unlike a gRPC client, one of HTTP would notice that its unused connection was closed.
 	}
 	if r.TLS == nil {
-		places.Refusal = noPlace
+		slots.Refusal = noSlot
 	}
-	return places
+	return slots
 }
 
 // GRPCPlaces is HTTPPlaces for gRPC, whose clients report a connection that is turned away as UNAVAILABLE.
-func (r Rules) GRPCPlaces(all, strangersBytes int) Places {
-	return r.places(all, strangersBytes, grpcConnectionBytes)
+func (r Rules) GRPCSlots(all, unauthenticatedBytes int) Slots {
+	return r.slots(all, unauthenticatedBytes, grpcConnectionBytes)
 }
 
-func (r Rules) places(all, strangersBytes, connectionBytes int) Places {
+func (r Rules) slots(all, unauthenticatedBytes, connectionBytes int) Slots {
 	if r.TLS != nil {
 		connectionBytes += tlsBytes
 	}
-	fit := strangersBytes / connectionBytes
-	return Places{All: all, Strangers: fit, Kept: fit, Grace: strangersGrace, Wait: longestWait}
+	fit := unauthenticatedBytes / connectionBytes
+	return Slots{All: all, Unauthenticated: fit, Kept: fit, Grace: unauthenticatedGrace, Wait: longestWait}
 }
 
 // Listen accepts TCP connections. One that finds no place waits as a bare socket, which costs next to nothing.
@@ -78,19 +78,19 @@ func (r Rules) places(all, strangersBytes, connectionBytes int) Places {
 //
 // Those that wait are served in the order that lanes gives. Each takes the place of the oldest stranger whose grace is over.
 // A connection that has shown a token is closed only if it is idle, and more than Places.Kept have shown one.
-func Listen(address string, places Places) (net.Listener, error) {
+func Listen(address string, slots Slots) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return Bounded(listener, places), nil
+	return Bounded(listener, slots), nil
 }
 
 // Bounded is Listen for a TCP socket that is listening already.
-func Bounded(listener net.Listener, places Places) net.Listener {
+func Bounded(listener net.Listener, slots Slots) net.Listener {
 	closed := make(chan struct{})
 	return &boundedListener{
-		TCPListener: listener.(*net.TCPListener), places: places, known: map[*countedConn]*tenure{},
+		TCPListener: listener.(*net.TCPListener), slots: slots, known: map[*countedConn]*connLifetime{},
 		arrived: make(chan *net.TCPConn), failed: make(chan error), changed: make(chan struct{}, 1),
 		emptied: make(chan struct{}, 1), closed: closed, close: sync.OnceFunc(func() { close(closed) }),
 	}
@@ -100,7 +100,7 @@ func Bounded(listener net.Listener, places Places) net.Listener {
 // Without it, a refusal is lost in a reset while the client is still sending.
 type boundedListener struct {
 	*net.TCPListener
-	places  Places
+	slots   Slots
 	begin   sync.Once
 	arrived chan *net.TCPConn
 	failed  chan error
@@ -114,11 +114,11 @@ type boundedListener struct {
 
 	mu sync.Mutex
 	// waiting has the connections that have no place, and strangers those whose place can be taken. The oldest come first.
-	waiting, strangers list.List
+	waiting, unauthenticated list.List
 	// Each connection that waits is also in a lane.
 	lanes lanes
 	// known has the connections that have shown a token, and shedding says that the idle ones are being looked for.
-	known    map[*countedConn]*tenure
+	known    map[*countedConn]*connLifetime
 	shedding bool
 	// steady counts those of them that were in steady use at the last look.
 	steady   int
@@ -189,7 +189,7 @@ func (l *boundedListener) enqueue(socket *net.TCPConn) {
 	c := &countedConn{halfCloser: socket, socket: socket, listener: l, since: time.Now()}
 	c.asWaiting = l.waiting.PushBack(c)
 	l.lanes.add(c)
-	if l.served+l.waiting.Len() > l.places.All+spareSockets {
+	if l.served+l.waiting.Len() > l.slots.All+spareSockets {
 		l.turnAway(l.lanes.leastPromising())
 	}
 }
@@ -214,7 +214,7 @@ func (l *boundedListener) notify() { notify(l.changed) }
 func (l *boundedListener) next() (*countedConn, time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.waiting.Len() > 0 && timeLeft(&l.waiting, l.places.Wait) <= 0 {
+	for l.waiting.Len() > 0 && timeLeft(&l.waiting, l.slots.Wait) <= 0 {
 		l.turnAway(oldest(&l.waiting))
 	}
 	if l.waiting.Len() == 0 {
@@ -223,17 +223,17 @@ func (l *boundedListener) next() (*countedConn, time.Duration) {
 	if pause := l.pauseForShedding(); pause > 0 {
 		return nil, pause
 	}
-	if l.served < l.places.All && l.strangers.Len()+l.leaving < l.places.Strangers {
+	if l.served < l.slots.All && l.unauthenticated.Len()+l.leaving < l.slots.Unauthenticated {
 		c := l.lanes.next()
 		l.stopWaiting(c)
 		c.since = time.Now()
-		c.asStranger = l.strangers.PushBack(c)
+		c.asUnauthenticated = l.unauthenticated.PushBack(c)
 		l.served++
 		return c, 0
 	}
-	pause := min(l.peekAtAll(), timeLeft(&l.waiting, l.places.Wait))
-	for l.leaving < l.waiting.Len() && l.strangers.Len() > 0 {
-		if grace := timeLeft(&l.strangers, l.places.Grace); grace > 0 {
+	pause := min(l.peekAtAll(), timeLeft(&l.waiting, l.slots.Wait))
+	for l.leaving < l.waiting.Len() && l.unauthenticated.Len() > 0 {
+		if grace := timeLeft(&l.unauthenticated, l.slots.Grace); grace > 0 {
 			return nil, min(pause, grace)
 		}
 		l.displaceOldest()
@@ -259,18 +259,18 @@ func (l *boundedListener) turnAwayAll() {
 // turnAway refuses a connection that waits. It does not block, since nothing else has been written to the socket.
 func (l *boundedListener) turnAway(c *countedConn) {
 	l.stopWaiting(c)
-	_, _ = c.socket.Write([]byte(l.places.Refusal))
+	_, _ = c.socket.Write([]byte(l.slots.Refusal))
 	_ = c.socket.CloseWrite()
 	_ = c.socket.Close()
 }
 
 // displaceOldest ends the input of the oldest stranger. Its place is free only once its server has let go of its buffers.
 func (l *boundedListener) displaceOldest() {
-	c := l.strangers.Remove(l.strangers.Front()).(*countedConn)
+	c := l.unauthenticated.Remove(l.unauthenticated.Front()).(*countedConn)
 	c.displaced = true
 	l.leaving++
 	_ = c.socket.CloseRead()
-	time.AfterFunc(lastWords, func() { _ = c.halfCloser.Close() })
+	time.AfterFunc(refusalTime, func() { _ = c.halfCloser.Close() })
 }
 
 func (l *boundedListener) Close() error {
@@ -291,13 +291,13 @@ type countedConn struct {
 	listener *boundedListener
 	leave    sync.Once
 	// hasTurn says that nothing has been written since it last took one of the Turns.
-	hasTurn atomic.Bool
-	hasty   hastySocket
+	hasTurn     atomic.Bool
+	nonblocking nonblockingSocket
 	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
-	since                         time.Time
-	asWaiting, inLine, asStranger *list.Element
-	lane                          *lane
-	displaced, gone               bool
+	since                                time.Time
+	asWaiting, inLine, asUnauthenticated *list.Element
+	lane                                 *lane
+	displaced, gone                      bool
 }
 
 func (c *countedConn) isDisplaced() bool {
@@ -307,15 +307,15 @@ func (c *countedConn) isDisplaced() bool {
 }
 
 func (c *countedConn) Close() error {
-	defer c.leave.Do(c.freePlace)
+	defer c.leave.Do(c.freeSlot)
 	return c.halfCloser.Close()
 }
 
-func (c *countedConn) freePlace() {
+func (c *countedConn) freeSlot() {
 	l := c.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.strangers.Remove(c.asStranger)
+	l.unauthenticated.Remove(c.asUnauthenticated)
 	delete(l.known, c)
 	c.gone = true
 	l.served--

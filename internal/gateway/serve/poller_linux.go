@@ -12,10 +12,10 @@ import (
 
 // A poller says which of many sockets have input. It is an epoll instance, for which Go's own poller waits.
 type poller struct {
-	file   *os.File
-	raw    syscall.RawConn
-	events [hallBatch]unix.EpollEvent
-	seats  [hallBatch]int32
+	file      *os.File
+	raw       syscall.RawConn
+	events    [eventLoopBatch]unix.EpollEvent
+	pollSlots [eventLoopBatch]int32
 }
 
 func newPoller() (*poller, error) {
@@ -29,8 +29,8 @@ func newPoller() (*poller, error) {
 	return p, nil
 }
 
-func (p *poller) watch(socket syscall.RawConn, seat int32) error {
-	return p.control(unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: seat})
+func (p *poller) watch(socket syscall.RawConn, pollSlot int32) error {
+	return p.control(unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: pollSlot})
 }
 
 func (p *poller) unwatch(socket syscall.RawConn) {
@@ -58,9 +58,9 @@ func (p *poller) await() ([]int32, error) {
 		return nil, err
 	}
 	for i, event := range p.events[:n] {
-		p.seats[i] = event.Fd
+		p.pollSlots[i] = event.Fd
 	}
-	return p.seats[:n], nil
+	return p.pollSlots[:n], nil
 }
 
 func (p *poller) setDeadline(at time.Time) { _ = p.file.SetReadDeadline(at) } // If it is closed, await fails too.

@@ -34,8 +34,8 @@ type Rules struct {
 	Hosts Hosts
 	// Memory bounds what requests and replies occupy. If it is nil, nothing does.
 	Memory *memory.Pool
-	// Strangers does the same for the headers of requests that are not authenticated, or not yet.
-	Strangers *memory.Pool
+	// Unauthenticated does the same for the headers of requests that are not authenticated, or not yet.
+	Unauthenticated *memory.Pool
 	// Timeout is how long a client may take to send a request, or leave an answer unread. A third of
 	// it is allowed for the handshake and the headers.
 	Timeout time.Duration

@@ -37,19 +37,19 @@ func (t *Turns) await(turns int) {
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
-	if c.hasty.on {
-		return c.hasty.Read(p)
+	if c.nonblocking.on {
+		return c.nonblocking.Read(p)
 	}
 	n, err := c.halfCloser.Read(p)
 	if n > 0 && !c.hasTurn.Swap(true) {
-		c.listener.places.Turns.await(1)
+		c.listener.slots.Turns.await(1)
 	}
 	return n, err
 }
 
 func (c *countedConn) Write(p []byte) (int, error) {
-	if c.hasty.on {
-		return c.hasty.Write(p)
+	if c.nonblocking.on {
+		return c.nonblocking.Write(p)
 	}
 	c.hasTurn.Store(false)
 	return c.halfCloser.Write(p)

@@ -19,7 +19,7 @@ func TestRoundTripsTakeTurnsOnlyWhileTimeIsScarce(t *testing.T) {
 		scarce := false
 		turns := NewTurns(2)
 		turns.Scarce = func() bool { return scarce }
-		conn := &countedConn{halfCloser: eagerClient{}, listener: &boundedListener{places: Places{Turns: turns}}}
+		conn := &countedConn{halfCloser: eagerClient{}, listener: &boundedListener{slots: Slots{Turns: turns}}}
 		talk := func(roundTrips, readsEach int) time.Duration {
 			began := time.Now()
 			for range roundTrips {

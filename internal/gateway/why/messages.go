@@ -23,16 +23,16 @@ const askSender = "Ask its sender whether it was meant for this step, and whethe
 func (q *inquiry) message(w wait) *Finding {
 	f := w.finding("the message %q with the correlation key %q", w.Name, w.CorrelationKey)
 	f.Advice = "Ask its sender whether it was published with exactly that name and key."
-	q.besidePublished(w, f)
-	q.besideUntaken(w, f)
+	q.addPublished(w, f)
+	q.addUntaken(w, f)
 	if f.Cause != w.Kind {
 		f.particulars += " " + w.CorrelationKey
 	}
 	return f
 }
 
-// besidePublished goes through the newest messages that have the wait's correlation key.
-func (q *inquiry) besidePublished(w wait, f *Finding) {
+// addPublished goes through the newest messages that have the wait's correlation key.
+func (q *inquiry) addPublished(w wait, f *Finding) {
 	if w.CorrelationKey == "" {
 		return
 	}
@@ -55,7 +55,7 @@ func (q *inquiry) besidePublished(w wait, f *Finding) {
 		switch {
 		case m.Name == w.Name && !hasNewest: // It may well be the repeat of an older one.
 			hasNewest = true
-			q.besideMissed(w, f, m)
+			q.addMissed(w, f, m)
 		case m.Name == w.Name, m.State == api.MessageStatus_DELIVERED, slices.Contains(otherNames, m.Name):
 		case isAlike(m.Name, w.Name) && !w.predates(m) && !f.Trouble && q.lacksSince(w, m.PublishedAt):
 			f.say("Nobody has taken a message with that key under a name that is spelt differently: %q.", []string{m.Name})
@@ -70,8 +70,8 @@ func (q *inquiry) besidePublished(w wait, f *Finding) {
 	}
 }
 
-// besideMissed says what became of the newest message with the wait's name and key, unless the instance has had that.
-func (q *inquiry) besideMissed(w wait, f *Finding, m *api.MessageStatus) {
+// addMissed says what became of the newest message with the wait's name and key, unless the instance has had that.
+func (q *inquiry) addMissed(w wait, f *Finding, m *api.MessageStatus) {
 	view := w.instance.Summary
 	ago := span(w.instance.ReadAt - m.PublishedAt)
 	at := slices.IndexFunc(m.Deliveries, func(d *api.Delivery) bool { return d.ProcessId == view.Definition.ProcessId })
@@ -120,8 +120,8 @@ func (q *inquiry) noteUntaken(instance *api.Instance) {
 	}
 }
 
-// besideUntaken looks for a message that was meant for a wait, but was misspelt or sent to its caller.
-func (q *inquiry) besideUntaken(w wait, f *Finding) {
+// addUntaken looks for a message that was meant for a wait, but was misspelt or sent to its caller.
+func (q *inquiry) addUntaken(w wait, f *Finding) {
 	for _, m := range q.untaken {
 		if !f.Trouble && isAlike(m.name, w.Name) && q.lacksSince(w, 0) {
 			f.say("The message %q was sent to the instance %d, where nothing has taken it.", m.name, m.instance)
@@ -134,8 +134,8 @@ func (q *inquiry) besideUntaken(w wait, f *Finding) {
 	}
 }
 
-// receipts says when an instance last received a message of each name. It knows only of those after knownAfter.
-type receipts struct {
+// receivedMessages says when an instance last received a message of each name. It knows only of those after knownAfter.
+type receivedMessages struct {
 	latest     map[string]int64
 	knownAfter int64
 }
@@ -143,16 +143,16 @@ type receipts struct {
 // lacksSince reports whether the journal shows that the instance has had no message of the wait's name from some time on.
 func (q *inquiry) lacksSince(w wait, time int64) bool {
 	key := w.instance.Summary.InstanceKey
-	if q.receipts[key] == nil {
-		q.receipts[key] = q.readReceipts(w.instance)
+	if q.receivedMessages[key] == nil {
+		q.receivedMessages[key] = q.readReceivedMessages(w.instance)
 	}
-	latest, hasHad := q.receipts[key].latest[w.Name]
-	return time > q.receipts[key].knownAfter && (!hasHad || latest < time)
+	latest, hasHad := q.receivedMessages[key].latest[w.Name]
+	return time > q.receivedMessages[key].knownAfter && (!hasHad || latest < time)
 }
 
-func (q *inquiry) readReceipts(instance *api.Instance) *receipts {
+func (q *inquiry) readReceivedMessages(instance *api.Instance) *receivedMessages {
 	last := instance.Summary.JournalVersion
-	r := &receipts{latest: map[string]int64{}, knownAfter: -1}
+	r := &receivedMessages{latest: map[string]int64{}, knownAfter: -1}
 	for from := last - min(last, recentEvents) + 1; from <= last; {
 		page := q.events(instance, from, uint32(last-from+1))
 		if len(page) == 0 || q.isOver() {

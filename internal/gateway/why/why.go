@@ -23,7 +23,7 @@ import (
 // These bound one explanation. It reads no further once patience is over, as when it meets shards that are down.
 const (
 	maxInstances, maxWaits, maxFindings, maxRoots = 200, 500, 50, 10
-	patience                                      = 8 * time.Second
+	readTimeout                                   = 8 * time.Second
 )
 
 // An Explanation is what was found out about the instances that one id names.
@@ -70,8 +70,8 @@ type inquiry struct {
 	waits, comparisons int
 	// untaken has the messages that lie in the instances examined so far.
 	untaken []untaken
-	// receipts has the latest messages of those instances whose journals were read for them.
-	receipts map[uint64]*receipts
+	// receivedMessages has the latest messages of those instances whose journals were read for them.
+	receivedMessages map[uint64]*receivedMessages
 }
 
 type likeness struct {
@@ -82,7 +82,7 @@ type likeness struct {
 
 // Explain takes an instance's key or a business id. The response is a refusal if there is no explanation.
 func Explain(ctx context.Context, ask Ask, id string) (*Explanation, *api.Response) {
-	q := &inquiry{ctx: ctx, ask: ask, deadline: time.Now().Add(patience), visited: map[uint64]bool{}, alike: map[likeness]*Finding{}, receipts: map[uint64]*receipts{}}
+	q := &inquiry{ctx: ctx, ask: ask, deadline: time.Now().Add(readTimeout), visited: map[uint64]bool{}, alike: map[likeness]*Finding{}, receivedMessages: map[uint64]*receivedMessages{}}
 	roots, refusal := q.resolve(id)
 	if refusal != nil {
 		return nil, refusal

@@ -15,7 +15,7 @@ func broadcastRequest(in *zeebepb.Signal) (*api.Request, error) {
 	return &api.Request{Tenant: in.Tenant, Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: in.Name, Variables: in.Variables}}}, nil
 }
 
-func receipt[In any](_ *In, resp *api.Response) *zeebepb.Receipt {
+func publishResponse[In any](_ *In, resp *api.Response) *zeebepb.Receipt {
 	return &zeebepb.Receipt{Key: resp.Key, Tenant: api.TenantID(resp.Tenant)}
 }
 

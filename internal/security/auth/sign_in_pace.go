@@ -10,8 +10,8 @@ import (
 
 // These bound the codes and refresh tokens that one node redeems in a second.
 const (
-	signInsPerAsker    = 20
-	signInsOfStrangers = 200
+	signInsPerAsker        = 20
+	unauthenticatedSignIns = 200
 	// keptForFirsts is the part of those that only the first of an address can have, so that a few addresses cannot use up all.
 	keptForFirsts = 100
 )
@@ -40,10 +40,10 @@ func (s *SignIn) askerOf(r *http.Request) asker {
 
 // A signInPace counts the requests of the current second, so that nobody can spend another's allowance.
 type signInPace struct {
-	mu        sync.Mutex
-	since     time.Time
-	asked     map[asker]int
-	strangers int
+	mu              sync.Mutex
+	since           time.Time
+	asked           map[asker]int
+	unauthenticated int
 }
 
 func (p *signInPace) allow(who asker, now time.Time) bool {
@@ -52,16 +52,16 @@ func (p *signInPace) allow(who asker, now time.Time) bool {
 	if now.Sub(p.since) >= time.Second {
 		p.since = now
 		p.asked = map[asker]int{}
-		p.strangers = 0
+		p.unauthenticated = 0
 	}
-	isStranger := who.token == digest{}
-	room := signInsOfStrangers - min(p.asked[who], 1)*keptForFirsts
-	if p.asked[who] == signInsPerAsker || isStranger && p.strangers >= room {
+	isUnknown := who.token == digest{}
+	room := unauthenticatedSignIns - min(p.asked[who], 1)*keptForFirsts
+	if p.asked[who] == signInsPerAsker || isUnknown && p.unauthenticated >= room {
 		return false
 	}
 	p.asked[who]++
-	if isStranger {
-		p.strangers++
+	if isUnknown {
+		p.unauthenticated++
 	}
 	return true
 }

@@ -109,7 +109,7 @@ func (f *tokenFile) readSettled() (tokens map[digest]grant, err error) {
 	}
 	tokens, err = readTokens(f.path)
 	for n := 0; n < readings && lacksOne(); n++ {
-		time.Sleep(reload.Patience / readings)
+		time.Sleep(reload.LoadTimeout / readings)
 		tokens, err = readTokens(f.path)
 	}
 	f.latest = tokens

@@ -10,7 +10,7 @@ import (
 )
 
 // Interval is how long a change may go unnoticed, if loading takes no longer than Patience.
-const Interval, Patience = time.Second, 300 * time.Millisecond
+const Interval, LoadTimeout = time.Second, 300 * time.Millisecond
 
 // TrustedFor is how long a file that can revoke a credential counts after it was last read. It leaves an operator time to act on the alert.
 const TrustedFor = 15 * time.Minute

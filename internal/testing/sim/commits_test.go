@@ -25,7 +25,7 @@ func TestTheMainJobsRequestsTakeAtMostTwoCommitsInARow(t *testing.T) {
 			post.setLag(post, lag)
 			w.sleep(5 * time.Second)
 			instances := home.anyShard()
-			mailboxes := post.anyShard()
+			buffers := post.anyShard()
 			// The first shipment also has its shard log the model, find the other leaders and register for the signal.
 			for n := range 4 {
 				mustTake := func(commits int, req *api.Request) *api.Response {
@@ -37,7 +37,7 @@ func TestTheMainJobsRequestsTakeAtMostTwoCommitsInARow(t *testing.T) {
 					return response
 				}
 				id := w.boxOn(instances)
-				box := w.boxOn(mailboxes)
+				box := w.boxOn(buffers)
 				variables := fmt.Appendf(nil, `{"customsRef":%q,"port":"rotterdam","hold":"PT48H","returnWindow":"P7D"}`, box)
 				key := mustTake(1, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "shipment", BusinessId: id, Variables: variables}}}).Key
 				mustTake(2, completionOf(w.jobOf(key)))

@@ -142,7 +142,7 @@ func (w *world) damageInBlackout(damage logDamage, victims []*node) {
 	before := map[*node]*inode{}
 	for _, n := range w.nodes {
 		before[n] = n.process.files.root.logDir().clone()
-		n.process.receiptLoop().stall(150 * time.Millisecond)
+		n.process.commitRecordLoop().stall(150 * time.Millisecond)
 	}
 	starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
 	restart := w.stopAll(record.Reboot, w.nodes...)
@@ -172,7 +172,7 @@ func TestNothingIsAcknowledgedWithoutReceipts(t *testing.T) {
 		w.startWaiters()
 		w.sleep(time.Second)
 		for _, n := range w.nodes[1:] {
-			n.process.receiptLoop().stall(time.Hour)
+			n.process.commitRecordLoop().stall(time.Hour)
 		}
 		c := w.call(w.nodes[0], w.waiter())
 		w.must(!c.OK(), "a start was acknowledged")
@@ -180,5 +180,5 @@ func TestNothingIsAcknowledgedWithoutReceipts(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
-// receiptLoop follows the loops for the catalog's cache and for the log's batches.
-func (p *process) receiptLoop() *serial { return p.loopsOf(loop.Sync)[2] }
+// commitRecordLoop follows the loops for the catalog's cache and for the log's batches.
+func (p *process) commitRecordLoop() *serial { return p.loopsOf(loop.Sync)[2] }

@@ -81,7 +81,7 @@ func TestAForgetfulNodeAndAStaleOneAreNoQuorum(t *testing.T) {
 				restartA()
 				if s.stop == record.Reboot && !s.trustDisks {
 					// A has rebooted beside a bad disk, so only an operator can say that it has forgotten nothing.
-					w.vouchFor(w.nodes[0], w.nodes[2])
+					w.attestFor(w.nodes[0], w.nodes[2])
 				}
 				w.mustKeep(starts)
 			})
@@ -89,11 +89,11 @@ func TestAForgetfulNodeAndAStaleOneAreNoQuorum(t *testing.T) {
 	}
 }
 
-// vouchFor is an operator who knows that the disks of some nodes are sound.
-func (w *world) vouchFor(sound ...*node) {
+// attestFor is an operator who knows that the disks of some nodes are sound.
+func (w *world) attestFor(sound ...*node) {
 	w.sleep(3 * time.Second)
 	for _, n := range sound {
-		n.vouchForDisk(func(r replica.Status) bool { return !r.Wait.Lost })
+		n.attestDisk(func(r replica.Status) bool { return !r.Wait.Lost })
 	}
 }
 
@@ -324,7 +324,7 @@ func TestAnUncommittedTailMayVanishWithItsDisk(t *testing.T) {
 			restart := w.stop(record.Wipe, leader)
 			leader.disk.replace(dataDir, nil)
 			restart()
-			w.vouchFor(followers...)
+			w.attestFor(followers...)
 			w.awaitReady()
 			w.mustKeep(starts)
 		})

@@ -17,7 +17,7 @@ import (
 // A household calls an errand for each of its items, and each errand calls a chore.
 // What a chore throws passes its errand by. A household that ends throws a signal,
 // which starts an echo.
-var familyModels = map[string]string{
+var callTreeModels = map[string]string{
 	"household": `
 errands: callActivity; call errand; each item =items
 noted: boundaryEvent; on errands; escalation SLOW; non-interrupting
@@ -56,37 +56,37 @@ start -> end`,
 var tickers = []string{"ticker-a", "ticker-b", "ticker-c"}
 
 // TestFamilies runs child instances, throws and timer starts under the faults of the
-// seeds. The rules of `millrace verify` know none of these models, so judgeFamilies does.
+// seeds. The rules of `millrace verify` know none of these models, so judgeCallTrees does.
 func TestFamilies(t *testing.T) {
 	t.Parallel()
-	runFamilies(t, drawPlan, max(1, *seedCount/5))
+	runCallTrees(t, drawPlan, max(1, *seedCount/5))
 }
 
 func TestFamiliesWithMoves(t *testing.T) {
 	t.Parallel()
-	runFamilies(t, drawMovingPlan, max(1, *seedCount/10))
+	runCallTrees(t, drawMovingPlan, max(1, *seedCount/10))
 }
 
-func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
+func runCallTrees(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	name := t.Name()
-	run := func(title string, seed uint64, f *families) {
+	run := func(title string, seed uint64, f *callTrees) {
 		t.Run(title, func(t *testing.T) {
 			t.Parallel()
 			w := simulate(t, draw(seed), logs(), f.run)
 			replay := fmt.Sprintf("%s\nreplay: go test ./internal/testing/sim -run %s$ -seed %d -log -v", w.plan, name, seed)
 			require.Empty(t, w.failures, replay)
-			require.Empty(t, judgeFamilies(w.history.Instances, f.silentFrom), replay)
+			require.Empty(t, judgeCallTrees(w.history.Instances, f.silentFrom), replay)
 		})
 	}
 	for _, seed := range seeds(count) {
-		run(fmt.Sprint(seed), seed, &families{spread: seed%4 != 0})
+		run(fmt.Sprint(seed), seed, &callTrees{spread: seed%4 != 0})
 		if seed%2 == 1 {
-			run(fmt.Sprint(seed, "-watching"), seed, &families{watching: true, spread: seed%4 == 1})
+			run(fmt.Sprint(seed, "-watching"), seed, &callTrees{watching: true, spread: seed%4 == 1})
 		}
 	}
 }
 
-type families struct {
+type callTrees struct {
 	*world
 	households, tickerKeys []uint64
 	// watching says that a child waits for a signal as it starts, so that all calls are held.
@@ -97,20 +97,20 @@ type families struct {
 	silentFrom record.Time
 }
 
-func (f *families) run(w *world) {
+func (f *callTrees) run(w *world) {
 	f.world = w
 	w.open()
 	w.awaitReady()
 	var resources []*api.Resource
 	for _, id := range []string{"household", "errand", "chore", "echo", "countdown"} {
-		sketch := familyModels[id]
+		sketch := callTreeModels[id]
 		if f.spread {
 			sketch = strings.Replace(sketch, "duration =patience", "message late unused", 1)
 		}
 		resources = append(resources, sketched(id, sketch))
 	}
 	if f.watching {
-		resources = append(resources, sketched("watch", familyModels["watch"]), sketched("lookout", familyModels["lookout"]))
+		resources = append(resources, sketched("watch", callTreeModels["watch"]), sketched("lookout", callTreeModels["lookout"]))
 	}
 	w.deploy(resources...)
 	for _, id := range tickers {
@@ -167,7 +167,7 @@ func (w *world) cancelInstance(key uint64) {
 	w.command(&api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 }
 
-func (f *families) watch() {
+func (f *callTrees) watch() {
 	near := f.fresh("near")
 	far := f.fresh("far")
 	f.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "watch", Variables: fmt.Appendf(nil, `{"item":1,"near":%q,"far":%q}`, near, far)}}})
@@ -176,7 +176,7 @@ func (f *families) watch() {
 	}
 }
 
-func (f *families) tell() {
+func (f *callTrees) tell() {
 	if f.watching {
 		f.meanwhile(0, f.watch)
 	}
@@ -203,7 +203,7 @@ func (f *families) tell() {
 }
 
 // doChores completes most, and fails some with an error that is caught or one that is not.
-func (f *families) doChores() {
+func (f *callTrees) doChores() {
 	e, response := f.exchange(f.anyNode(), &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 		Type: "chore", MaxJobs: 16, Timeout: leaseLength.Milliseconds(), RequestTimeout: 700,
 	}}})

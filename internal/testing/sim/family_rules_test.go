@@ -25,7 +25,7 @@ func eventsOf(in *record.Instance, kind string) []record.Event {
 	return without(in.Events, func(e record.Event) bool { return e.Type != kind })
 }
 
-func judgeFamilies(instances []*record.Instance, silentFrom record.Time) (c violationList) {
+func judgeCallTrees(instances []*record.Instance, silentFrom record.Time) (c violationList) {
 	children := map[record.Key][]*record.Instance{}
 	echoes := map[string]int{}
 	for _, in := range instances {
@@ -104,8 +104,8 @@ func (c *violationList) judgeThrows(household *record.Instance, chores []*record
 	lost := len(eventsOf(household, "ERROR_CAUGHT"))
 	c.unless(returned <= noted && noted <= escalated, "%d caught %d escalations, of %d thrown and %d returned", household.Key, noted, escalated, returned)
 	// One that was neither caught nor returned was overtaken by the end of its patience, or by a cancellation.
-	impatient := slices.ContainsFunc(household.Events, func(e record.Event) bool { return e.Element == "late" && e.Type == "ELEMENT_COMPLETED" })
-	overtaken := impatient || len(eventsOf(household, record.InstanceTerminated)) > 0
+	preempting := slices.ContainsFunc(household.Events, func(e record.Event) bool { return e.Element == "late" && e.Type == "ELEMENT_COMPLETED" })
+	overtaken := preempting || len(eventsOf(household, record.InstanceTerminated)) > 0
 	c.unless(lost == min(failed, 1) || overtaken && lost == 0, "%d caught %d errors, of %d that did not return", household.Key, lost, failed)
 }
 

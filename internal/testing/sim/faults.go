@@ -355,7 +355,7 @@ func (n *node) attendUntilSound() {
 	for ; n.spoiled; w.sleep(time.Second) {
 		for _, other := range w.nodes {
 			if other.rebooted && (!other.spoiled || other.hasDiskBack || other != n && len(other.caughtUp) > 0) {
-				other.vouchForDisk(func(r replica.Status) bool { return n.holds(r.Group) && other.hasSoundReplica(r) })
+				other.attestDisk(func(r replica.Status) bool { return n.holds(r.Group) && other.hasSoundReplica(r) })
 			}
 		}
 		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
@@ -386,8 +386,8 @@ func (n *node) holds(group uint64) bool {
 	})
 }
 
-// vouchForDisk ends the waits of the replicas that match and have heard from all their peers.
-func (n *node) vouchForDisk(matches func(replica.Status) bool) {
+// attestDisk ends the waits of the replicas that match and have heard from all their peers.
+func (n *node) attestDisk(matches func(replica.Status) bool) {
 	n.endWaits(func(r replica.Status) bool { return r.Wait.Answered && matches(r) })
 }
 

@@ -26,7 +26,7 @@ func (d distantSites) gate(third site, rest string) gatedToken {
 	process := d.fresh("gated")
 	d.deploy(sketched(process, napFirst+"gate: receiveTask; message gate "+box+"\nnap -> gate\n"+rest))
 	third.tell(publication("gate", box, time.Hour))
-	own := d.boxOn(d.mailboxes)
+	own := d.boxOn(d.buffers)
 	key := d.home.tell(startAt(process, d.boxOn(d.instances), own)).Key
 	var due int64
 	for _, e := range d.events(key) {
@@ -71,7 +71,7 @@ func TestAStepOfAShardsClocksDoesNotMisplaceADelayedWait(t *testing.T) {
 	for _, step := range []time.Duration{-time.Minute, -600 * time.Millisecond, 600 * time.Millisecond, time.Minute} {
 		t.Run(fmt.Sprint("the signal's clocks gain ", step), func(t *testing.T) {
 			withThirdSite(t, func(d distantSites, third site) {
-				name := d.boxOn(d.mailboxes)
+				name := d.boxOn(d.buffers)
 				g := d.gate(third, hearAfterGate(name))
 				d.broadcast(name)
 				g.awaitCause()
@@ -103,7 +103,7 @@ func eachOffsetBehindALink(t *testing.T, script func(t *testing.T, d distantSite
 
 func TestALateWaitGetsJustTheSignalsSinceItsCauseAlthoughASlowLinkHidesAnOffset(t *testing.T) {
 	eachOffsetBehindALink(t, func(t *testing.T, d distantSites, third site) {
-		name := d.boxOn(d.mailboxes)
+		name := d.boxOn(d.buffers)
 		g := d.gate(third, hearAfterGate(name))
 		d.broadcast(name)
 		g.awaitCause()

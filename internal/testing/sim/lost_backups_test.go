@@ -19,9 +19,9 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-// backUpAroundASetback takes a backup, sets all disks back together, which no node can tell, and takes another.
+// backUpAroundARollback takes a backup, sets all disks back together, which no node can tell, and takes another.
 // It returns the files of the first as they were and as they are, and those of the second.
-func backUpAroundASetback(t *testing.T, p plan) (first, firstNow, second map[string]string) {
+func backUpAroundARollback(t *testing.T, p plan) (first, firstNow, second map[string]string) {
 	mustRecover(t, p, func(w *world) {
 		w.deploy(sketched("order", "start -> end"))
 		w.sleep(5 * time.Second)
@@ -43,7 +43,7 @@ func backUpAroundASetback(t *testing.T, p plan) (first, firstNow, second map[str
 
 func TestABackupIsWrittenAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
-	first, _, second := backUpAroundASetback(t, reliablePlan(1, 3))
+	first, _, second := backUpAroundARollback(t, reliablePlan(1, 3))
 	require.Len(t, second, len(first))
 	for name, content := range second {
 		require.False(t, content == first[name], "the backup reads as whole, but its file %s is that of the earlier one", name)
@@ -52,7 +52,7 @@ func TestABackupIsWrittenAlthoughAllDisksWereSetBack(t *testing.T) {
 
 func TestABackupIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
-	first, firstNow, _ := backUpAroundASetback(t, blindPlan(1, 3))
+	first, firstNow, _ := backUpAroundARollback(t, blindPlan(1, 3))
 	require.True(t, maps.Equal(first, firstNow))
 }
 
@@ -161,7 +161,7 @@ func TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack(t *testing.T
 	t.Parallel()
 	p := blindPlan(1, 3)
 	p.archive = unlistable{p.archive}
-	first, firstNow, _ := backUpAroundASetback(t, p)
+	first, firstNow, _ := backUpAroundARollback(t, p)
 	require.True(t, maps.Equal(first, firstNow))
 }
 

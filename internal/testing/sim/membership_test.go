@@ -168,19 +168,19 @@ func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
 		})
 		require.Empty(t, other.failures)
 		mustHold(t, reliablePlan(seed, 3), func(w *world) {
-			stranger := w.nodes[2]
+			outsider := w.nodes[2]
 			end := w.logFault(record.Partition, "a stranger", w.nodes[2:], nil)
-			restart := w.stop(record.Wipe, stranger)
-			stranger.disk = other.nodes[2].disk
+			restart := w.stop(record.Wipe, outsider)
+			outsider.disk = other.nodes[2].disk
 			restart()
 			w.mustDeliverVia(w.nodes[:2]...)
-			through := w.call(stranger, w.waiter())
-			w.must(through.Refused() && !stranger.ready(), "a start through the stranger got %s", through.Exchange)
+			through := w.call(outsider, w.waiter())
+			w.must(through.Refused() && !outsider.ready(), "a start through the stranger got %s", through.Exchange)
 			foreign := w.call(w.nodes[0], w.identify(record.Request{Op: record.Start, Process: revised}))
 			w.must(foreign.Refused(), "a start of the other cluster's process got %s", foreign.Exchange)
 
-			restart = w.stop(record.Wipe, stranger)
-			stranger.disk.replace(dataDir, nil)
+			restart = w.stop(record.Wipe, outsider)
+			outsider.disk.replace(dataDir, nil)
 			restart()
 			end()
 		})

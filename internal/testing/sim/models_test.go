@@ -63,7 +63,7 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 // randomClients are clients that improvise on whatever their instances wait for.
 type randomClients struct {
 	*world
-	families [][]version
+	callTrees [][]version
 	// acknowledged has the ids of the requests that each instance's journal owes.
 	acknowledged map[uint64][]string
 	// startedByConditions has the number of instances that each evaluation has reported, by its request id.
@@ -85,7 +85,7 @@ func (p *randomClients) perform(w *world) {
 	for n := range 4 {
 		shape := p.rand.Uint64()
 		id := fmt.Sprint("family", n)
-		p.families = append(p.families, []version{
+		p.callTrees = append(p.callTrees, []version{
 			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape, Calls: "child"}),
 			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape + 1, Calls: "child"}),
 		})
@@ -137,24 +137,24 @@ func (p *randomClients) document() []byte {
 }
 
 func (p *randomClients) improvise() {
-	family := oneOf(p.rand, p.families...)
-	start := &api.Start{DefinitionKey: oneOf(p.rand, family...).key, Variables: p.document()}
+	callTree := oneOf(p.rand, p.callTrees...)
+	start := &api.Start{DefinitionKey: oneOf(p.rand, callTree...).key, Variables: p.document()}
 	if p.chance(0.1) {
-		start.StartBefore = []string{oneOf(p.rand, family[0].model.Elements...).ID}
+		start.StartBefore = []string{oneOf(p.rand, callTree[0].model.Elements...).ID}
 	}
 	if key := p.tell(0, &api.Request{Op: &api.Request_Start{Start: start}}).Key; key != 0 {
 		if p.seed%2 == 0 {
-			p.meanwhile(2*time.Second, func() { p.interfere(key, family) })
+			p.meanwhile(2*time.Second, func() { p.interfere(key, callTree) })
 		}
-		p.drive(key, family)
+		p.drive(key, callTree)
 	}
 	if p.chance(0.2) {
-		p.startByConditions(family)
+		p.startByConditions(callTree)
 	}
 }
 
 // interfere is a second client of an instance, which may suspend that or a child for a while, or for good.
-func (p *randomClients) interfere(key uint64, family []version) {
+func (p *randomClients) interfere(key uint64, callTree []version) {
 	member := key
 	for _, wait := range p.instance(key).Waits {
 		if wait.Kind == "CHILD" && wait.Key != 0 && p.chance(0.5) {
@@ -167,12 +167,12 @@ func (p *randomClients) interfere(key uint64, family []version) {
 	if p.chance(0.8) {
 		p.meanwhile(3*time.Second, func() { p.tell(member, suspension(member, true)) })
 	}
-	p.drive(key, family)
+	p.drive(key, callTree)
 }
 
 // startByConditions starts instances by the conditional start events of one definition or of all, and repeats the request.
-func (p *randomClients) startByConditions(family []version) {
-	op := &api.EvaluateConditions{DefinitionKey: oneOf(p.rand, 0, family[0].key), Variables: p.document()}
+func (p *randomClients) startByConditions(callTree []version) {
+	op := &api.EvaluateConditions{DefinitionKey: oneOf(p.rand, 0, callTree[0].key), Variables: p.document()}
 	req := &api.Request{Op: &api.Request_EvaluateConditions{EvaluateConditions: op}}
 	first := p.tell(0, req)
 	_, again := p.ask(req)
@@ -187,7 +187,7 @@ func (p *randomClients) startByConditions(family []version) {
 	}
 }
 
-func (p *randomClients) drive(key uint64, family []version) {
+func (p *randomClients) drive(key uint64, callTree []version) {
 	for range 12 {
 		p.sleep(p.between(0, 400*time.Millisecond))
 		waits := p.instance(key).Waits
@@ -195,12 +195,12 @@ func (p *randomClients) drive(key uint64, family []version) {
 			return
 		}
 		switch wait := oneOf(p.rand, waits...); {
-		case family != nil && p.chance(0.1):
-			p.tell(key, &api.Request{Op: &api.Request_Migrate{Migrate: p.migration(key, family)}})
-		case family != nil && p.chance(0.1):
+		case callTree != nil && p.chance(0.1):
+			p.tell(key, &api.Request{Op: &api.Request_Migrate{Migrate: p.migration(key, callTree)}})
+		case callTree != nil && p.chance(0.1):
 			p.tell(key, &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{
 				InstanceKey: key,
-				Activate:    []*api.Activation{{ElementId: oneOf(p.rand, family[0].model.Elements...).ID}}[:p.rand.IntN(2)],
+				Activate:    []*api.Activation{{ElementId: oneOf(p.rand, callTree[0].model.Elements...).ID}}[:p.rand.IntN(2)],
 				Terminate:   []*api.Termination{{ElementId: wait.ElementId}},
 			}}})
 		case p.chance(0.05):
@@ -212,10 +212,10 @@ func (p *randomClients) drive(key uint64, family []version) {
 }
 
 // migration maps all ids that the versions share to themselves, but for some events.
-func (p *randomClients) migration(key uint64, family []version) *api.Migrate {
-	m := &api.Migrate{InstanceKey: key, DefinitionKey: oneOf(p.rand, family...).key}
-	for _, e := range family[0].model.Elements[1:] {
-		if family[1].model.Element(e.ID) != nil && e.Scope.Loop == nil && (!triggered(e.ID) || p.chance(0.5)) {
+func (p *randomClients) migration(key uint64, callTree []version) *api.Migrate {
+	m := &api.Migrate{InstanceKey: key, DefinitionKey: oneOf(p.rand, callTree...).key}
+	for _, e := range callTree[0].model.Elements[1:] {
+		if callTree[1].model.Element(e.ID) != nil && e.Scope.Loop == nil && (!triggered(e.ID) || p.chance(0.5)) {
 			m.Mappings = append(m.Mappings, &api.ElementMapping{SourceId: e.ID, TargetId: e.ID})
 		}
 	}

@@ -31,7 +31,7 @@ type racer struct {
 const racesBegin = "nap: intermediateCatchEvent; duration =duration(nap)\nstart -> nap\n"
 
 // Only the clocks order a message whose wait has had no answer. Under faults they can be this uncertain.
-const clockDoubt = 2 * time.Second
+const clockUncertainty = 2 * time.Second
 
 var races = []race{
 	{"recalled", `
@@ -81,7 +81,7 @@ recall: boundaryEvent; on call; message recall =box+"-b"
 nap -> call -> end
 recall -> end`, func(r racer) []string {
 		recall := r.publish("recall", r.box+"-b")
-		r.sleep(clockDoubt)
+		r.sleep(clockUncertainty)
 		r.publish("paid", r.box)
 		return []string{recall}
 	}},
@@ -107,7 +107,7 @@ nap -> pack`, func(r racer) []string {
 		sent := []string{r.publish("paid", r.box)}
 		r.tell(suspension(r.key, false))
 		sent = append(sent, r.publish("packed", r.box+"-b"))
-		r.sleep(clockDoubt)
+		r.sleep(clockUncertainty)
 		sent = append(sent, r.tell(completionOf(job)))
 		r.tell(suspension(r.key, true))
 		r.must(r.countEvents(record.Key(r.key), record.InstanceCompleted) == 1, "instance %d was resumed, and has not taken its inputs", r.key)

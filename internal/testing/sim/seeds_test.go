@@ -110,7 +110,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 var scriptedRules = []string{"live-shards-deliver", "live-shards-keep-pace", "dead-shard-refuses-nothing", "dead-shard-means-unknown"}
 
 // The simulation's clients record nothing for these. It has rules of its own for most
-// of the same promises: judgeFamilies, and those of the viewChecker.
+// of the same promises: judgeCallTrees, and those of the viewChecker.
 var rulesOutOfReach = []string{
 	"signal-starts-once", "throw-broadcast-once",
 	"timer-start-once", "timer-start-never-early", "timer-start-within-5s", "timer-start-replaced",

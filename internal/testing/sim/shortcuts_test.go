@@ -12,7 +12,7 @@ func TestMostRequestsThatWaitForASecondShardTakeAShortcut(t *testing.T) {
 	t.Parallel()
 	const payees = 200
 	p := reliablePlan(1, 12)
-	var shortcuts uint64
+	var directReplies uint64
 	runScript(t, p, func(w *world) {
 		w.deploy(sketched("payee", "wait: receiveTask; message paid =box\nstart -> wait"))
 		pay := func() (soFar uint64) {
@@ -26,13 +26,13 @@ func TestMostRequestsThatWaitForASecondShardTakeAShortcut(t *testing.T) {
 			w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
 			for _, n := range w.nodes {
 				health, _ := n.health()
-				soFar += health.Shortcuts
+				soFar += health.DirectReplies
 			}
 			return soFar
 		}
 		warmUp := pay()
-		shortcuts = pay() - warmUp
+		directReplies = pay() - warmUp
 	})
-	t.Logf("%d of %d requests", shortcuts, 2*payees)
-	require.Greater(t, shortcuts, uint64(payees))
+	t.Logf("%d of %d requests", directReplies, 2*payees)
+	require.Greater(t, directReplies, uint64(payees))
 }

@@ -271,7 +271,7 @@ func TestAStandbyGoesOnAfterItsPointHasBeenPruned(t *testing.T) {
 func TestAStandbyFollowsAPrimaryWhoseDisksWereSetBack(t *testing.T) {
 	t.Parallel()
 	var keys []record.Key
-	var beforeSetback int
+	var beforeRollback int
 	r := recordPrimary(t, pointsPlan(1, 3, time.Second, 0), func(w *world) {
 		w.open()
 		w.mustStart(w.waiter())
@@ -279,7 +279,7 @@ func TestAStandbyFollowsAPrimaryWhoseDisksWereSetBack(t *testing.T) {
 		older := copiesOf(w.nodes)
 		w.startWaiters()
 		w.awaitPoint()
-		beforeSetback = len(w.points())
+		beforeRollback = len(w.points())
 		w.exchangeDisks(record.Reboot, w.nodes, older)
 		w.awaitReady()
 		w.mustStart(w.waiter())
@@ -288,7 +288,7 @@ func TestAStandbyFollowsAPrimaryWhoseDisksWereSetBack(t *testing.T) {
 		w.awaitPoint()
 	})
 	require.Empty(t, simulate(t, r.standbyPlan(1, 1), logs(), func(w *world) {
-		w.awaitStandbyAt(r.show(w, beforeSetback))
+		w.awaitStandbyAt(r.show(w, beforeRollback))
 		w.awaitStandbyAt(r.showAll(w))
 		w.mustPromoteAt(r.showAll(w))
 		w.mustHaveOnly(keys)

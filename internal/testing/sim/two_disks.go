@@ -168,8 +168,8 @@ func (n *node) damageEndOfLog() { n.damageRecordBefore(math.MaxInt) }
 
 // damageAcknowledgedEndOfLog does so to the last record that has a receipt.
 func (n *node) damageAcknowledgedEndOfLog() {
-	receipt := n.disk.find(n.ownDir(n.disk) + "/log/receipt").data
-	n.damageRecordBefore(int(binary.LittleEndian.Uint64(receipt[8:])))
+	commitRecord := n.disk.find(n.ownDir(n.disk) + "/log/receipt").data
+	n.damageRecordBefore(int(binary.LittleEndian.Uint64(commitRecord[8:])))
 }
 
 func (n *node) damageRecordBefore(offset int) {

@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-func vouchingPlan(seed uint64) plan {
+func attestationPlan(seed uint64) plan {
 	p := reliablePlan(seed, 3)
 	p.keepsNotes = true
 	p.trustsNotes = true
@@ -47,7 +47,7 @@ func TestATrustedStateDirLetsTwoSoundReplicasGoOn(t *testing.T) {
 		},
 	} {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
-			runScript(t, vouchingPlan(seed), func(w *world) {
+			runScript(t, attestationPlan(seed), func(w *world) {
 				starts := w.startWaiters()
 				b := w.nodes[1]
 				mend := fault(w, w.nodes[0], b, w.nodes[2])
@@ -65,7 +65,7 @@ func TestATrustedStateDirVouchesForNoOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for _, s := range []lostWrites{{stop: record.Reboot, disk: record.Rollback}, {stop: record.Reboot, disk: record.Wipe}} {
 		eachSeed(t, s.String(), func(t *testing.T, seed uint64) {
-			mustHold(t, vouchingPlan(seed), func(w *world) {
+			mustHold(t, attestationPlan(seed), func(w *world) {
 				starts, restartA := s.inject(w)
 				all(w, w.nodes[1:], func(via *node) { w.mustNotAnswer(via, starts) })
 				restartA()

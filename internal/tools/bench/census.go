@@ -52,16 +52,16 @@ func (r *run) census(m *meter, earlier []int64) {
 		return
 	}
 	listed := r.listInstances()
-	strangers := r.crossOff(listed, earlier)
+	outsiders := r.crossOff(listed, earlier)
 	children := callCount{of: map[item]int{}}
-	r.each("reading unknown instances", len(strangers), func(i int) {
-		instance, _ := ask(r, func(ctx context.Context) (client.Instance, error) { return r.reader.Instance(ctx, strangers[i]) })
+	r.each("reading unknown instances", len(outsiders), func(i int) {
+		instance, _ := ask(r, func(ctx context.Context) (client.Instance, error) { return r.reader.Instance(ctx, outsiders[i]) })
 		switch it, ours := r.recognise(instance.BusinessID); {
 		case !ours || it.number%r.cfg.Generators != r.cfg.Generator:
 		case it.role == mixed && instance.ParentInstanceKey != 0:
 			children.add(it)
 		default:
-			r.wrong(it, "instance %d exists, though its start was refused or acknowledged with another key", strangers[i])
+			r.wrong(it, "instance %d exists, though its start was refused or acknowledged with another key", outsiders[i])
 		}
 	})
 	r.checkChildren(children.of)
@@ -97,7 +97,7 @@ func (r *run) checkChildren(found map[item]int) {
 }
 
 // crossOff returns the listed keys that are neither earlier nor acknowledged.
-func (r *run) crossOff(listed, earlier []int64) (strangers []int64) {
+func (r *run) crossOff(listed, earlier []int64) (outsiders []int64) {
 	claimed := make([]bool, len(listed))
 	for _, c := range r.cohorts {
 		for i, key := range c.keys {
@@ -117,8 +117,8 @@ func (r *run) crossOff(listed, earlier []int64) (strangers []int64) {
 	}
 	for at, key := range listed {
 		if _, old := slices.BinarySearch(earlier, key); !claimed[at] && !old {
-			strangers = append(strangers, key)
+			outsiders = append(outsiders, key)
 		}
 	}
-	return strangers
+	return outsiders
 }

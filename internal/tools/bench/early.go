@@ -29,7 +29,7 @@ func (r *run) early() *meter {
 	r.deploySketches(map[string]string{returnProcess: returnSketch})
 	returns := r.newCohort(returning, r.cfg.share(returnsPerNode*len(r.servers.all)))
 	r.load("the instances of a second process", returns, whole)
-	r.hasty = true
+	r.publishesEarly = true
 	m := r.atRateOrScore(r.earlyTrial)
 	if plainRate > 0 {
 		m.sample(shareOfShipments, r.rate/plainRate)
@@ -44,7 +44,7 @@ func (r *run) early() *meter {
 
 // clearsEarly reports whether a shipment's message is sent, and acknowledged, before the result of its job.
 func (w *workload) clearsEarly(it item) bool {
-	return w.hasty && it.role == travelling && it.random(w.contentSalt, stepHaste).Uint64()%2 == 0
+	return w.publishesEarly && it.role == travelling && it.random(w.contentSalt, stepEarly).Uint64()%2 == 0
 }
 
 func (r *run) earlyTrial(rate float64, duration time.Duration) trial {

@@ -18,7 +18,7 @@ const (
 
 // A meeting joins the generators of a run, so that they begin each trial together and
 // judge it by the measurements of all. The first listens, and the others connect to it.
-type meeting struct {
+type rendezvous struct {
 	hosting bool
 	lines   []line
 }
@@ -29,8 +29,8 @@ type line struct {
 }
 
 // meet returns once all generators are there. The meeting ends with ctx.
-func meet(ctx context.Context, cfg Config) (*meeting, error) {
-	m := &meeting{hosting: cfg.Generator == 0}
+func meet(ctx context.Context, cfg Config) (*rendezvous, error) {
+	m := &rendezvous{hosting: cfg.Generator == 0}
 	arriving, stop := context.WithTimeout(ctx, stallTimeout)
 	defer stop()
 	next := func() (net.Conn, error) { return dialUntil(arriving, cfg.Meet) }
@@ -65,7 +65,7 @@ func dialUntil(ctx context.Context, address string) (net.Conn, error) {
 	}
 }
 
-func exchangeAt[T any](m *meeting, own T) (all []T, err error) {
+func exchangeAt[T any](m *rendezvous, own T) (all []T, err error) {
 	if !m.hosting {
 		if err := m.lines[0].Encode(own); err != nil {
 			return nil, err
@@ -90,10 +90,10 @@ func exchangeAt[T any](m *meeting, own T) (all []T, err error) {
 
 // compare waits for the other generators to call it too, and returns what each gave.
 func compare[T any](r *run, own T) []T {
-	if r.meeting == nil || r.ctx.Err() != nil {
+	if r.rendezvous == nil || r.ctx.Err() != nil {
 		return []T{own}
 	}
-	all, err := exchangeAt(r.meeting, own)
+	all, err := exchangeAt(r.rendezvous, own)
 	if err != nil {
 		r.abort(fmt.Errorf("another generator has stopped: %w", err))
 		return []T{own}

@@ -21,7 +21,7 @@ func meetAll(t *testing.T, generators int) []*run {
 	}
 	sideBySide(runs, func(r *run) {
 		var err error
-		r.meeting, err = meet(r.ctx, r.cfg)
+		r.rendezvous, err = meet(r.ctx, r.cfg)
 		assert.NoError(t, err)
 	})
 	return runs

@@ -42,14 +42,14 @@ func distinct(items []item) int {
 func TestAnotherRunSendsAPopulationTheSameBytes(t *testing.T) {
 	loading := newWorkload(Config{Seed: 1, Generators: 4, Population: "kestrel"})
 	later := newWorkload(Config{Seed: 2, Generators: 1, Population: "kestrel"})
-	stranger := newWorkload(Config{Seed: 1, Generators: 4, StartAt: testNight, Population: "other"})
+	outsider := newWorkload(Config{Seed: 1, Generators: 4, StartAt: testNight, Population: "other"})
 	storm, subscribers := generatorOf(t, 0).nightSpans(testNight)
 	for _, it := range []item{{waiting, 7}, {parked, 7}, {stored, storm.first + 7}, {stranded, subscribers.first + 7}} {
 		require.Equal(t, loading.story(it, finished), later.story(it, finished))
 		recognised, ours := later.recognise(loading.trackingNumber(it))
 		require.True(t, ours)
 		require.Equal(t, it, recognised)
-		_, ours = stranger.recognise(loading.trackingNumber(it))
+		_, ours = outsider.recognise(loading.trackingNumber(it))
 		require.False(t, ours)
 	}
 	require.True(t, later.dueAt(item{stored, storm.first + 7}).Equal(testNight))

@@ -65,7 +65,7 @@ func mixedItems(w *workload, test func(mixedPlan) bool) (first, second item) {
 
 func TestOnlyAShipmentWithAnEarlyMessageMayLackItsSignalWait(t *testing.T) {
 	w := testWorkload()
-	w.hasty = true
+	w.publishesEarly = true
 	early, other := itemsWhere(travelling, w.clearsEarly)
 	late, _ := itemsWhere(travelling, func(it item) bool { return !w.clearsEarly(it) })
 	requireWhole(t, w, early, shipmentJournal(w, early))

@@ -38,7 +38,7 @@ const (
 // residentHold is the first timer of a season's resident, in whole seconds.
 func (w *workload) residentHold(it item) time.Duration {
 	seconds := uint64((residentTimerWaits * w.wait).Seconds())
-	return time.Duration(1+it.random(w.originOf(it).contentSalt, stepHaste).Uint64()%seconds) * time.Second
+	return time.Duration(1+it.random(w.originOf(it).contentSalt, stepEarly).Uint64()%seconds) * time.Second
 }
 
 // A seasonRun has what lasts from one trial to the next.
@@ -154,7 +154,7 @@ func (s *seasonRun) conduct(rate float64, duration time.Duration) *meter {
 	})
 	all.generations.sumUp(m)
 
-	if s.cfg.Generators == 1 || s.meeting != nil {
+	if s.cfg.Generators == 1 || s.rendezvous != nil {
 		accepted := s.sum(int(all.Counts[countAccepted]))
 		checked := s.sum(int(s.checked.Load()))
 		if checked < accepted && s.sound() {

@@ -62,10 +62,10 @@ func TestGeneratorsOfOneRunAgreeAndRunsDiffer(t *testing.T) {
 	require.True(t, ours)
 	require.Equal(t, it, found)
 
-	stranger := testWorkload()
-	require.NotEqual(t, first.clearance(it).CorrelationKey, stranger.clearance(it).CorrelationKey)
-	require.NotEqual(t, first.port(it), stranger.port(it))
-	for _, id := range []string{stranger.trackingNumber(it), "", first.run + "-"} {
+	outsider := testWorkload()
+	require.NotEqual(t, first.clearance(it).CorrelationKey, outsider.clearance(it).CorrelationKey)
+	require.NotEqual(t, first.port(it), outsider.port(it))
+	for _, id := range []string{outsider.trackingNumber(it), "", first.run + "-"} {
 		_, ours = first.recognise(id)
 		require.False(t, ours, id)
 	}

@@ -47,15 +47,15 @@ func (d *zeebeEndpoint) CompleteJob(ctx context.Context, r client.CompleteJobReq
 }
 
 func (d *zeebeEndpoint) Publish(ctx context.Context, r client.PublishRequest) (int64, error) {
-	receipt, err := callUnary(ctx, d.gateway.PublishMessage, r.RequestID, &zeebepb.Message{
+	response, err := callUnary(ctx, d.gateway.PublishMessage, r.RequestID, &zeebepb.Message{
 		Name: r.Name, CorrelationKey: r.CorrelationKey, TimeToLive: r.TimeToLive.Milliseconds(), Id: r.RequestID, Variables: raw(r.Variables),
 	})
-	return int64(receipt.GetKey()), err
+	return int64(response.GetKey()), err
 }
 
 func (d *zeebeEndpoint) Broadcast(ctx context.Context, r client.BroadcastRequest) (int64, error) {
-	receipt, err := callUnary(ctx, d.gateway.BroadcastSignal, r.RequestID, &zeebepb.Signal{Name: r.Name, Variables: raw(r.Variables)})
-	return int64(receipt.GetKey()), err
+	response, err := callUnary(ctx, d.gateway.BroadcastSignal, r.RequestID, &zeebepb.Signal{Name: r.Name, Variables: raw(r.Variables)})
+	return int64(response.GetKey()), err
 }
 
 func (d *zeebeEndpoint) View(ctx context.Context, instanceKey, minVersion int64) (client.View, error) {

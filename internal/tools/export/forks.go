@@ -54,8 +54,8 @@ func (all forks) between(a, b string) (taken []fork) {
 	return taken
 }
 
-// setBackTo makes it a cursor of a related cluster, and moves away the events that this one has not.
-func (c *cursor) setBackTo(ctx context.Context, tx pgx.Tx, cluster string) (moved int64, err error) {
+// rollBackTo makes it a cursor of a related cluster, and moves away the events that this one has not.
+func (c *cursor) rollBackTo(ctx context.Context, tx pgx.Tx, cluster string) (moved int64, err error) {
 	var all forks
 	if err := tx.QueryRow(ctx, "SELECT forks FROM millrace_cursors WHERE id = $1", c.ID).Scan(&all); err != nil {
 		return 0, err

@@ -55,12 +55,12 @@ func (e *exporter) moveUnnumberedAfter(ctx context.Context, tx pgx.Tx, cursor st
 	if !isKnown {
 		return 0, err
 	}
-	rows, _ := tx.Query(ctx, selectDoubts+ofSlots+" AND time = $3 GROUP BY 1", first, last, at)
-	doubts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
+	rows, _ := tx.Query(ctx, selectBorderlines+ofSlots+" AND time = $3 GROUP BY 1", first, last, at)
+	borderlines, err := pgx.CollectRows(rows, pgx.RowToStructByPos[borderline])
 	if err != nil {
 		return 0, err
 	}
-	moved, err := e.moveUnlessInJournals(ctx, tx, doubts, at)
+	moved, err := e.moveUnlessInJournals(ctx, tx, borderlines, at)
 	if err != nil {
 		return 0, err
 	}

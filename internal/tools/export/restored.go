@@ -39,13 +39,13 @@ func isOfAnotherCluster(cursor, cluster string) bool {
 }
 
 // A doubt is an instance's exported events from near the backup's time, in order.
-type doubt struct {
+type borderline struct {
 	Instance int64
 	Versions []int64
 	Times    []time.Time
 }
 
-const selectDoubts = "SELECT process_instance_key, array_agg(version ORDER BY version), array_agg(time ORDER BY version) FROM millrace_events "
+const selectBorderlines = "SELECT process_instance_key, array_agg(version ORDER BY version), array_agg(time ORDER BY version) FROM millrace_events "
 
 func (e *exporter) followRestore(ctx context.Context, tx pgx.Tx) error {
 	// This also waits for the copies that still read the old cluster, and leaves them no cursor.
@@ -88,7 +88,7 @@ func (e *exporter) followCursor(ctx context.Context, tx pgx.Tx, after int64) (c 
 	rows, _ := tx.Query(ctx, selectCursors+" WHERE id > $1 ORDER BY id LIMIT 1", after)
 	c, err = pgx.CollectOneRow(rows, pgx.RowToStructByPos[cursor])
 	if err == nil && isOfAnotherCluster(c.Cursor, e.RestoredFrom.Cluster) && isOfAnotherCluster(c.Cursor, e.Cluster) {
-		moved, err = c.setBackTo(ctx, tx, e.RestoredFrom.Cluster)
+		moved, err = c.rollBackTo(ctx, tx, e.RestoredFrom.Cluster)
 	}
 	if err != nil {
 		return c, 0, err
@@ -117,15 +117,15 @@ func (e *exporter) moveByTime(ctx context.Context, tx pgx.Tx) (int64, error) {
 	if err := e.dropUselessCommits(ctx, tx, began.Add(-timeSlack)); err != nil {
 		return 0, err
 	}
-	const near = selectDoubts + "WHERE time BETWEEN $1 AND $2 AND commit_number IS NULL GROUP BY 1"
+	const near = selectBorderlines + "WHERE time BETWEEN $1 AND $2 AND commit_number IS NULL GROUP BY 1"
 	rows, _ := tx.Query(ctx, near, began.Add(-timeSlack), until.Add(timeSlack))
-	doubts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
+	borderlines, err := pgx.CollectRows(rows, pgx.RowToStructByPos[borderline])
 	if err != nil {
 		return 0, err
 	}
 	var moved int64
-	const doubtsPerStatement = 1000 // The database must hear from this copy within lockFor.
-	for some := range slices.Chunk(doubts, doubtsPerStatement) {
+	const instancesPerStatement = 1000 // The database must hear from this copy within lockFor.
+	for some := range slices.Chunk(borderlines, instancesPerStatement) {
 		count, err := e.moveUnlessInJournals(ctx, tx, some, began)
 		if err != nil {
 			return 0, err
@@ -148,13 +148,13 @@ func (e *exporter) dropUselessCommits(ctx context.Context, tx pgx.Tx, since time
 	return err
 }
 
-func (e *exporter) moveUnlessInJournals(ctx context.Context, tx pgx.Tx, doubts []doubt, backedUp time.Time) (int64, error) {
+func (e *exporter) moveUnlessInJournals(ctx context.Context, tx pgx.Tx, borderlines []borderline, backedUp time.Time) (int64, error) {
 	const readsPerWorker = 8
 	var instances []int64
-	firstLost := make([]int64, len(doubts))
+	firstLost := make([]int64, len(borderlines))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(readsPerWorker * e.Workers)
-	for i, d := range doubts {
+	for i, d := range borderlines {
 		instances = append(instances, d.Instance)
 		reads.Go(func() (err error) {
 			firstLost[i], err = e.firstLost(reading, d, backedUp)
@@ -168,7 +168,7 @@ func (e *exporter) moveUnlessInJournals(ctx context.Context, tx pgx.Tx, doubts [
 }
 
 // firstLost goes by the times, since the events of the restored cluster are later than those that it lacks.
-func (e *exporter) firstLost(ctx context.Context, d doubt, backedUp time.Time) (version int64, err error) {
+func (e *exporter) firstLost(ctx context.Context, d borderline, backedUp time.Time) (version int64, err error) {
 	const eventsPerRead = 100
 	var unread []rest.Event
 	for i, version := range d.Versions {

@@ -73,9 +73,9 @@ func (a *arrival) batch(id lane.ID) *batch {
 func (n *Node) Receive(frame []byte, done func()) {
 	first, h, labels, messages, ok := n.open(frame)
 	if ok && !n.Hears(h.from, h.order) {
-		stranger := h.from
+		unknown := h.from
 		n.control().loop.Post(func() {
-			n.Challenge(stranger)
+			n.Challenge(unknown)
 			done()
 		})
 		return

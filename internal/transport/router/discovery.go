@@ -96,14 +96,14 @@ func (r *Router) park(route *route, req *Request) {
 
 // watchFor keeps the search that a client has waited for going after its request, so that the next need not wait for a verdict.
 func (r *Router) watchFor(req *Request) {
-	if req.Impatient {
+	if req.FailFast {
 		req.route.watchedUntil = r.Runtime.Now() + watchFor
 	}
 }
 
 // giveUpOn ends a request for which no leader was found.
 func (r *Router) giveUpOn(req *Request) {
-	if req.Impatient && req.route.search.down {
+	if req.FailFast && req.route.search.down {
 		r.watchShardsLike(req.route)
 	}
 	r.finish(req, nil)

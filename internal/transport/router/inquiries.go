@@ -23,8 +23,8 @@ import (
 //     The next attempt and its reply take both paths.
 //  5. One that is being served is asked about at doubling intervals.
 const (
-	// An attempt waits for between leastPatience and mostPatience before it is asked about, besides the round trip.
-	leastPatience, mostPatience = 3 * tick, time.Second
+	// An attempt waits for between minInquiryDelay and maxInquiryDelay before it is asked about, besides the round trip.
+	minInquiryDelay, maxInquiryDelay = 3 * tick, time.Second
 	// overtakenFor is how long after the finding of step 4 the reply may still come, by a slower path. It doubles with each
 	// reply that a request has given up, or a path that is always slower than this would let none arrive.
 	overtakenFor = 2 * tick
@@ -46,7 +46,7 @@ type inquiryKey struct{ group, term, via uint64 }
 
 // noteReplyTime follows a rise at once, and a fall over a few dozen replies.
 func (rt *route) noteReplyTime(took time.Duration) {
-	rt.slowest = max(min(took, mostPatience), rt.slowest-rt.slowest/16)
+	rt.slowest = max(min(took, maxInquiryDelay), rt.slowest-rt.slowest/16)
 }
 
 // inquire is step 1.
@@ -81,19 +81,19 @@ func (r *Router) inquiryIsDue(req *Request, now time.Duration) bool {
 	if req.via == r.Self || req.lostAt != 0 || req.turnedAway {
 		return false
 	}
-	patience := 2 * req.route.slowest
+	delay := 2 * req.route.slowest
 	if req.route.foundAt >= req.askedAt {
-		patience = max(patience, req.askedAt-req.copiedAt) // This is step 5.
+		delay = max(delay, req.askedAt-req.copiedAt) // This is step 5.
 	} else if req.askedAt != 0 {
-		patience = 0 // A finding waits in no shard's queue, so slow replies do not explain a missing one.
+		delay = 0 // A finding waits in no shard's queue, so slow replies do not explain a missing one.
 	}
-	patience = min(max(leastPatience, patience), mostPatience)
+	delay = min(max(minInquiryDelay, delay), maxInquiryDelay)
 	since := max(req.copiedAt, req.askedAt)
 	if r.Transport.LostSince(req.via, since) {
-		patience = tick
+		delay = tick
 	}
 	roundTrip, _ := r.Transport.RoundTrip(req.via)
-	return now-since >= patience+roundTrip && now-req.copiedAt >= transferTime(len(req.Body))
+	return now-since >= delay+roundTrip && now-req.copiedAt >= transferTime(len(req.Body))
 }
 
 // transferTime returns how long a message may be on its way for its size alone, while small ones overtake it.

@@ -31,7 +31,7 @@ func TestALostCallIsCopiedWithoutDoubt(t *testing.T) {
 		r := newRig(t)
 		req, attempt := r.sendToLeader(kind)
 		for range 8 {
-			r.clock.Advance(leastPatience)
+			r.clock.Advance(minInquiryDelay)
 			r.find(2, unseen)
 			again := r.takeAttempt(2)
 			require.True(t, proto.Equal(attempt.call, again.call))
@@ -46,7 +46,7 @@ func TestALostCallIsCopiedWithoutDoubt(t *testing.T) {
 func TestALostReplyPutsARequestInDoubtUntilTheLogAnswers(t *testing.T) {
 	r := newRig(t)
 	req, first := r.sendToLeader(wire.Call_START)
-	r.clock.Advance(leastPatience)
+	r.clock.Advance(minInquiryDelay)
 	r.find(2, ended)
 	r.clock.Advance(overtakenFor - tick)
 	r.requireNoAttempt()
@@ -117,9 +117,9 @@ func TestWhenTheFirstInquiryLeaves(t *testing.T) {
 		bytes   int
 		after   time.Duration
 	}{
-		"usually":          {func(*rig) {}, 0, leastPatience},
+		"usually":          {func(*rig) {}, 0, minInquiryDelay},
 		"after a loss":     {func(r *rig) { r.lossAt[2] = time.Hour }, 0, tick},
-		"over a long link": {func(r *rig) { r.roundTrips = map[uint64]time.Duration{2: time.Second} }, 0, time.Second + leastPatience},
+		"over a long link": {func(r *rig) { r.roundTrips = map[uint64]time.Duration{2: time.Second} }, 0, time.Second + minInquiryDelay},
 		"for a large call": {func(*rig) {}, 2_000_000, 1400 * time.Millisecond},
 		"on a slow route":  {func(r *rig) { r.router.routes[shard].noteReplyTime(8 * tick) }, 0, 16 * tick},
 	} {

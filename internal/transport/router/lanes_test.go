@@ -107,7 +107,7 @@ func TestRepliesFindTheirLanes(t *testing.T) {
 
 func TestEachLaneKnowsThatAGroupIsDown(t *testing.T) {
 	r, _ := newLanesRig(t)
-	r.router.Send(&Request{To: Slot(0), Impatient: true, Done: func(*wire.Reply) {}})
+	r.router.Send(&Request{To: Slot(0), FailFast: true, Done: func(*wire.Reply) {}})
 	r.clock.Advance(2 * Timeout)
 	require.True(t, r.router.Down(Slot(0)))
 	r.answerPing(2, shard, 2, 1)

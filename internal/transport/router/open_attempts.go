@@ -103,6 +103,6 @@ func (r *Router) review(req *Request, now time.Duration) {
 	case stranded && route.term == req.term:
 		req.goBy(route)
 		req.turnedAway = false
-		req.inquiryState = inquiryState{copiedAt: now - leastPatience}
+		req.inquiryState = inquiryState{copiedAt: now - minInquiryDelay}
 	}
 }

@@ -79,14 +79,14 @@ func (req *Request) isRead() bool { return req.Kind == wire.Call_READ || req.Kin
 
 // endsWhenDown reports whether a parked request is given up with its group. A write that is in doubt may yet get an answer.
 func (req *Request) endsWhenDown() bool {
-	return req.Impatient && (!req.InDoubt || req.isRead())
+	return req.FailFast && (!req.InDoubt || req.isRead())
 }
 
 // needsFreshRoute reports whether a ping must go before a request. Nobody notices the death of a node that is sent
 // nothing, and an attempt that went to it could no longer be refused. Nor could one that went to its next run.
 func (r *Router) needsFreshRoute(req *Request, now time.Duration) bool {
 	rt := req.route
-	if !req.Impatient || req.InDoubt || req.isRead() {
+	if !req.FailFast || req.InDoubt || req.isRead() {
 		return false
 	}
 	return r.isSilent(rt.via) || now-rt.heardAt > idleAfter && r.Transport.LostSince(rt.via, rt.heardAt)

@@ -394,7 +394,7 @@ func TestAWriteDoesNotGoToALeaderThatMayHaveRestarted(t *testing.T) {
 	r.answer(first, wire.Reply_DONE)
 	r.clock.Advance(2 * idleAfter)
 	r.lossAt[2] = r.clock.Now()
-	r.router.Send(&Request{To: Slot(0), Impatient: true})
+	r.router.Send(&Request{To: Slot(0), FailFast: true})
 	r.requireNoAttempt()
 	r.answerPing(2, shard, 2, 3)
 	require.EqualValues(t, 3, r.takeAttempt(2).call.Term)

@@ -12,11 +12,11 @@ import (
 )
 
 func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
-	const byShortcut, byLeader = 1, 2
-	for age, want := range map[time.Duration]uint64{ShortcutLife: byShortcut, ShortcutLife + tick: byLeader} {
+	const byDirectReply, byLeader = 1, 2
+	for age, want := range map[time.Duration]uint64{DirectReplyLife: byDirectReply, DirectReplyLife + tick: byLeader} {
 		r := newRig(t)
 		var answers []uint64
-		r.router.Send(&Request{To: Slot(0), TakesShortcut: true, Done: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
+		r.router.Send(&Request{To: Slot(0), TakesDirectReply: true, Done: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
 		r.answerPing(2, shard, 2, 1)
 		call := r.takeAttempt(2).call
 		// The router also plays the leader's, to which a neighbour forwards the call.
@@ -25,7 +25,7 @@ func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
 		require.NoError(t, cmd.UnmarshalVT(r.takeAttempt(self).call.Body))
 
 		r.clock.Advance(age)
-		r.router.Answer(cmd.Attempt, &api.Response{Key: byShortcut})
+		r.router.Answer(cmd.Attempt, &api.Response{Key: byDirectReply})
 		r.router.ReceiveReply(2, &wire.Reply{Id: call.Id, Response: &api.Response{Key: byLeader}})
 		require.Equal(t, []uint64{want}, answers)
 	}

@@ -11,8 +11,8 @@ import (
 const (
 	// dialTimeout is for each of a host's IP addresses.
 	dialTimeout = time.Second
-	// lookupPatience is how long a dial waits for the name servers.
-	lookupPatience = 250 * time.Millisecond
+	// lookupTimeout is how long a dial waits for the name servers.
+	lookupTimeout = 250 * time.Millisecond
 )
 
 var errStillLookingUp = errors.New("the name servers have not answered yet")
@@ -61,7 +61,7 @@ func (d *destination) refresh(ctx context.Context, n *Network, host string) erro
 		})
 	}
 	select {
-	case <-time.After(lookupPatience):
+	case <-time.After(lookupTimeout):
 		return errStillLookingUp
 	case result := <-d.pending:
 		d.pending = nil

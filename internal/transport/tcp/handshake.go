@@ -55,8 +55,8 @@ func (n *Network) tlsConfig() *tls.Config {
 func (n *Network) serve() {
 	for n.ctx.Err() == nil {
 		if socket, err := n.listener.Accept(); err == nil {
-			arrived := n.welcome(socket)
-			arrived.room.beginHandshake(arrived)
+			arrived := n.newAcceptedConn(socket)
+			arrived.handshakePool.beginHandshake(arrived)
 			n.goroutines.Go(func() { n.logger.Debug("connection from a peer ended", "error", n.accept(arrived)) })
 		} else if nap.For(n.ctx, acceptPause) {
 			n.logger.Warn("cannot accept a connection from a peer", "error", err)
@@ -65,7 +65,7 @@ func (n *Network) serve() {
 }
 
 // accept serves a connection that a peer has dialed, until it fails.
-func (n *Network) accept(arrived *newcomer) error {
+func (n *Network) accept(arrived *acceptedConn) error {
 	socket := arrived.Conn
 	open, fail := guard(n.ctx, socket)
 	defer fail(nil)
@@ -76,7 +76,7 @@ func (n *Network) accept(arrived *newcomer) error {
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
 	from, err := readPreface(stream)
 	arrived.endHandshake()
-	arrived.room.endHandshake(arrived)
+	arrived.handshakePool.endHandshake(arrived)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ const (
 // A host with which this node has had a link gets a room apart from all others, so that strangers
 // elsewhere cannot delay a node that restarts there. It must still prove itself like anybody else.
 type inbound struct {
-	strangers, acquaintances room
+	unknownHosts, knownHosts handshakePool
 
 	mu    sync.Mutex
 	known map[netip.Addr]bool
@@ -29,7 +29,7 @@ type inbound struct {
 }
 
 func newInbound() *inbound {
-	return &inbound{strangers: room{turns: newTurns()}, acquaintances: room{turns: newTurns()}, known: map[netip.Addr]bool{}}
+	return &inbound{unknownHosts: handshakePool{turns: newTurns()}, knownHosts: handshakePool{turns: newTurns()}, known: map[netip.Addr]bool{}}
 }
 
 func hostOf(socket net.Conn) netip.Addr {
@@ -46,13 +46,13 @@ func (in *inbound) remember(host netip.Addr) {
 	in.known[host] = true
 }
 
-func (in *inbound) roomFor(host netip.Addr) *room {
+func (in *inbound) poolFor(host netip.Addr) *handshakePool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.known[host] {
-		return &in.acquaintances
+		return &in.knownHosts
 	}
-	return &in.strangers
+	return &in.unknownHosts
 }
 
 // openLink reports false if there are too many links. Otherwise closeLink must follow.
@@ -77,19 +77,19 @@ func (in *inbound) closeLink() {
 // Anybody can open a connection and stay silent. If new connections were refused at the bound, a
 // stranger could thereby keep nodes out. So the address with the most loses its oldest instead. A
 // node finishes its own within a few round trips, and its link is then out of a stranger's reach.
-type room struct {
+type handshakePool struct {
 	// turns has an element for each handshake that is at work.
 	turns chan struct{}
 
 	mu sync.Mutex
 	// handshakes are in order of arrival.
-	handshakes []*newcomer
+	handshakes []*acceptedConn
 	shares     [origin.Lanes]chan struct{}
 }
 
 // share returns the semaphore of the handshakes of one lane that have a turn or are in line for one. It keeps
 // that line so short that a handshake from elsewhere is soon at its head.
-func (r *room) share(lane int) chan struct{} {
+func (r *handshakePool) share(lane int) chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.shares[lane] == nil {
@@ -98,7 +98,7 @@ func (r *room) share(lane int) chan struct{} {
 	return r.shares[lane]
 }
 
-func (r *room) beginHandshake(arrived *newcomer) {
+func (r *handshakePool) beginHandshake(arrived *acceptedConn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.handshakes) == maxHandshakes {
@@ -107,15 +107,15 @@ func (r *room) beginHandshake(arrived *newcomer) {
 			counts[c.lane]++
 		}
 		most := slices.Max(counts[:])
-		at := slices.IndexFunc(r.handshakes, func(c *newcomer) bool { return counts[c.lane] == most })
+		at := slices.IndexFunc(r.handshakes, func(c *acceptedConn) bool { return counts[c.lane] == most })
 		_ = r.handshakes[at].Close()
 		r.handshakes = slices.Delete(r.handshakes, at, at+1)
 	}
 	r.handshakes = append(r.handshakes, arrived)
 }
 
-func (r *room) endHandshake(arrived *newcomer) {
+func (r *handshakePool) endHandshake(arrived *acceptedConn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.handshakes = slices.DeleteFunc(r.handshakes, func(other *newcomer) bool { return other == arrived })
+	r.handshakes = slices.DeleteFunc(r.handshakes, func(other *acceptedConn) bool { return other == arrived })
 }

@@ -13,21 +13,21 @@ import (
 func TestAFloodFromOneAddressNeitherEvictsNorDelaysAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const work = 20 * time.Millisecond
-		r := &room{turns: make(chan struct{}, 1)}
-		arrive := func(lane int) *newcomer {
+		r := &handshakePool{turns: make(chan struct{}, 1)}
+		arrive := func(lane int) *acceptedConn {
 			socket, _ := net.Pipe()
-			c := &newcomer{Conn: socket, room: r, lane: lane}
+			c := &acceptedConn{Conn: socket, handshakePool: r, lane: lane}
 			c.handshake, c.cancel = context.WithCancel(t.Context())
 			r.beginHandshake(c)
 			return c
 		}
 		node := arrive(1)
 		for range 2 * maxHandshakes {
-			stranger := arrive(2)
+			unauthenticated := arrive(2)
 			go func() {
-				if stranger.takeTurn() == nil {
+				if unauthenticated.takeTurn() == nil {
 					time.Sleep(work)
-					stranger.endTurn()
+					unauthenticated.endTurn()
 				}
 			}()
 		}

@@ -33,14 +33,14 @@ func nameOf(address string) name { return name(max(1, crc32.Checksum([]byte(addr
 // onIntroduced implements progress.
 func (c *connection) onIntroduced(acceptor name) { c.introduced.Store(acceptor == c.acceptor) }
 
-// isDoubtful reports whether this end is to replace the connection before it sends more. A frame that is arriving puts that off.
-func (c *connection) isDoubtful() bool {
+// needsReplacing reports whether this end is to replace the connection before it sends more. A frame that is arriving puts that off.
+func (c *connection) needsReplacing() bool {
 	return !c.introduced.Load() && !c.dialedAt.IsZero() && time.Since(c.dialedAt) > introduceWithin && !c.midFrame.Load()
 }
 
 // retire closes a doubtful connection once all that it has taken has arrived, and reports whether the connection has ended.
 func (c *connection) retire() bool {
-	for c.isDoubtful() {
+	for c.needsReplacing() {
 		if _, underWay := c.outcome(); !underWay || !nap.For(c.ctx, minBackoff) {
 			c.fail(errOtherNode)
 			return true

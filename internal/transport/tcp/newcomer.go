@@ -23,10 +23,10 @@ func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXP
 // Anybody can send certificates that take many milliseconds to refuse. A thousand such handshakes at once would
 // leave the node's loops a thousandth of the processors. So a handshake works only while it has a turn. It takes
 // one when it has read something, and gives it back whenever it may have to wait for the far end.
-type newcomer struct {
+type acceptedConn struct {
 	net.Conn
-	room *room
-	lane int
+	handshakePool *handshakePool
+	lane          int
 	// handshake ends when the connection is closed or its time is up.
 	handshake context.Context
 	cancel    context.CancelFunc
@@ -36,13 +36,13 @@ type newcomer struct {
 	hasTurn, over bool
 }
 
-func (n *Network) welcome(socket net.Conn) *newcomer {
-	c := &newcomer{Conn: socket, room: n.inbound.roomFor(hostOf(socket)), lane: origin.Lane(socket), allowance: handshakeAllowance}
+func (n *Network) newAcceptedConn(socket net.Conn) *acceptedConn {
+	c := &acceptedConn{Conn: socket, handshakePool: n.inbound.poolFor(hostOf(socket)), lane: origin.Lane(socket), allowance: handshakeAllowance}
 	c.handshake, c.cancel = context.WithTimeout(n.ctx, ackTimeout)
 	return c
 }
 
-func (c *newcomer) Read(p []byte) (int, error) {
+func (c *acceptedConn) Read(p []byte) (int, error) {
 	if c.over {
 		return c.Conn.Read(p)
 	}
@@ -62,7 +62,7 @@ func (c *newcomer) Read(p []byte) (int, error) {
 }
 
 // Write takes its turn again, because TLS may already have read its next message, and would work on that at once.
-func (c *newcomer) Write(p []byte) (int, error) {
+func (c *acceptedConn) Write(p []byte) (int, error) {
 	if !c.hasTurn {
 		return c.Conn.Write(p)
 	}
@@ -74,15 +74,15 @@ func (c *newcomer) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *newcomer) takeTurn() error {
-	share := c.room.share(c.lane)
+func (c *acceptedConn) takeTurn() error {
+	share := c.handshakePool.share(c.lane)
 	select {
 	case share <- struct{}{}:
 	case <-c.handshake.Done():
 		return c.handshake.Err()
 	}
 	select {
-	case c.room.turns <- struct{}{}:
+	case c.handshakePool.turns <- struct{}{}:
 		c.hasTurn = true
 		return nil
 	case <-c.handshake.Done():
@@ -91,23 +91,23 @@ func (c *newcomer) takeTurn() error {
 	}
 }
 
-func (c *newcomer) endTurn() {
+func (c *acceptedConn) endTurn() {
 	if c.hasTurn {
 		c.hasTurn = false
-		<-c.room.turns
-		<-c.room.share(c.lane)
+		<-c.handshakePool.turns
+		<-c.handshakePool.share(c.lane)
 	}
 }
 
 // endHandshake lifts the bounds. The caller closes the connection unless it is a node's.
-func (c *newcomer) endHandshake() {
+func (c *acceptedConn) endHandshake() {
 	c.endTurn()
 	c.over = true
 	c.cancel()
 }
 
 // Close is safe on any goroutine.
-func (c *newcomer) Close() error {
+func (c *acceptedConn) Close() error {
 	c.cancel()
 	return c.Conn.Close()
 }

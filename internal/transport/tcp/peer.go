@@ -108,7 +108,7 @@ func (p *peer) send(frame []byte) {
 	// The goroutine stops being idle before it takes a frame, so these two must be read in this order.
 	if p.queue.empty(now) {
 		c := p.idleOn.Load()
-		if c != nil && c == p.network.connectionTo(p.endpoint) && !c.isDoubtful() && c.sendNow(frame, p.network.onSent) {
+		if c != nil && c == p.network.connectionTo(p.endpoint) && !c.needsReplacing() && c.sendNow(frame, p.network.onSent) {
 			p.sentAt.Store(int64(now.Sub(p.started)))
 			return
 		}

@@ -161,16 +161,16 @@ func TestHandshakesTakeTurnsAtTheProcessors(t *testing.T) {
 	require.NoError(t, err)
 	defer n.Close()
 
-	var strangers sync.WaitGroup
+	var unknownHosts sync.WaitGroup
 	for range 4 * allowed {
-		strangers.Go(func() {
+		unknownHosts.Go(func() {
 			if conn, err := tls.Dial("tcp", n.Address(), &tls.Config{InsecureSkipVerify: true}); err == nil {
 				_, _ = io.Copy(io.Discard, conn) // It ends with the refusal.
 				_ = conn.Close()
 			}
 		})
 	}
-	strangers.Wait()
+	unknownHosts.Wait()
 	require.Zero(t, beyondAllowed.Load())
 }
 
@@ -200,7 +200,7 @@ func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
 		require.NoError(t, err)
 		near, err := listener.Accept()
 		require.NoError(t, err)
-		arrived := &newcomer{Conn: near, room: &room{turns: turns}, allowance: handshakeAllowance, handshake: t.Context()}
+		arrived := &acceptedConn{Conn: near, handshakePool: &handshakePool{turns: turns}, allowance: handshakeAllowance, handshake: t.Context()}
 		go func() { _ = tls.Server(arrived, config).Handshake() }()
 		t.Cleanup(func() { _ = far.Close() })
 		t.Cleanup(func() { _ = near.Close() })
@@ -288,7 +288,7 @@ func TestALinkKeepsNeitherAPlaceNorATurnInARoom(t *testing.T) {
 	member := issue(t, ours, "127.0.0.1", time.Hour)
 	to := listenWithTLS(t, "127.0.0.1", member)
 	// The first link makes the host known, so the second passes through the other room.
-	for _, r := range []*room{&to.inbound.strangers, &to.inbound.acquaintances} {
+	for _, r := range []*handshakePool{&to.inbound.unknownHosts, &to.inbound.knownHosts} {
 		from := listenWithTLS(t, "127.0.0.1", member)
 		sendUntilHeard(t, from, to.Address(), to, []byte(from.Address()))
 		require.Eventually(t, func() bool {

@@ -42,10 +42,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()
 	for m, p := range map[mistake]promise{
 		judgesCopies: refusedTookEffect, takesAnyTerm: refusedTookEffect, anyoneRefuses: refusedTookEffect,
-		strangerEndsAttempt: refusedTookEffect, retriesAfterSilence: refusedTookEffect, followsEarlierTerm: refusedTookEffect,
+		otherNodeEndsAttempt: refusedTookEffect, retriesAfterSilence: refusedTookEffect, followsEarlierTerm: refusedTookEffect,
 		abandonsLightly: refusedTookEffect, expiresLightly: refusedTookEffect, findsPendingEnded: queuedTwice,
 		findsUnseenEnded: refusedTookEffect, losesReplyLightly: refusedTookEffect, refusalSettles: refusedTookEffect,
-		handOverDropsDoubt: refusedTookEffect, handOverDropsNews: handedBack,
+		handOverDropsInDoubt: refusedTookEffect, handOverDropsNews: handedBack,
 	} {
 		t.Run(string(m), func(t *testing.T) {
 			require.True(t, reaches(t, m, func(s state) bool { return s.broken() == p }))

@@ -28,20 +28,20 @@ const (
 type mistake string
 
 const (
-	judgesCopies        mistake = "a leader judges every copy of an attempt"
-	takesAnyTerm        mistake = "a leader takes a write that names another term"
-	anyoneRefuses       mistake = "a node without the term's windows refuses for good"
-	strangerEndsAttempt mistake = "such a node's refusal ends the attempt, in doubt"
-	retriesAfterSilence mistake = "silence alone ends an attempt"
-	followsEarlierTerm  mistake = "an open attempt is replaced for an earlier term"
-	abandonsLightly     mistake = "an attempt is replaced without doubt"
-	expiresLightly      mistake = "an open attempt's deadline causes no doubt"
-	findsPendingEnded   mistake = "an inquiry finds an attempt ended that is still being served"
-	findsUnseenEnded    mistake = "an inquiry finds an attempt ended that has yet to arrive"
-	losesReplyLightly   mistake = "a lost reply causes no doubt"
-	refusalSettles      mistake = "the refusal of one attempt ends the doubt of others"
-	handOverDropsDoubt  mistake = "a request changes lanes without its doubt"
-	handOverDropsNews   mistake = "the next lane is not told that the group has ended"
+	judgesCopies         mistake = "a leader judges every copy of an attempt"
+	takesAnyTerm         mistake = "a leader takes a write that names another term"
+	anyoneRefuses        mistake = "a node without the term's windows refuses for good"
+	otherNodeEndsAttempt mistake = "such a node's refusal ends the attempt, in doubt"
+	retriesAfterSilence  mistake = "silence alone ends an attempt"
+	followsEarlierTerm   mistake = "an open attempt is replaced for an earlier term"
+	abandonsLightly      mistake = "an attempt is replaced without doubt"
+	expiresLightly       mistake = "an open attempt's deadline causes no doubt"
+	findsPendingEnded    mistake = "an inquiry finds an attempt ended that is still being served"
+	findsUnseenEnded     mistake = "an inquiry finds an attempt ended that has yet to arrive"
+	losesReplyLightly    mistake = "a lost reply causes no doubt"
+	refusalSettles       mistake = "the refusal of one attempt ends the doubt of others"
+	handOverDropsInDoubt mistake = "a request changes lanes without its doubt"
+	handOverDropsNews    mistake = "the next lane is not told that the group has ended"
 )
 
 // A word is something that has been sent about an attempt.
@@ -195,7 +195,7 @@ func reignSteps(s state, do doer) {
 func (m mistake) arrivalSteps(s state, i uint8, do doer) {
 	a := s.attempts[i]
 	say := func(what string, w word) { do(what, i, func(s *state) { s.attempts[i].words |= w }) }
-	if m == strangerEndsAttempt { // Otherwise its refusal changes nothing but the route.
+	if m == otherNodeEndsAttempt { // Otherwise its refusal changes nothing but the route.
 		say("a node that has not led its term refuses attempt", notHere)
 	}
 	if other := 1 - a.names; m == takesAnyTerm && a.names != successor && s.leads(other) && a.stage == idle {
@@ -282,7 +282,7 @@ func (m mistake) sendingSteps(s state, do doer) {
 			do("the request changes lanes", 0, func(s *state) {
 				s.atSuccessor = true
 				s.told = m != handOverDropsNews
-				s.inDoubt = s.inDoubt && m != handOverDropsDoubt
+				s.inDoubt = s.inDoubt && m != handOverDropsInDoubt
 			})
 		} else if s.atSuccessor == (reign == successor) && s.made < maxAttempts {
 			do("an attempt leaves for reign", reign, func(s *state) {
@@ -311,7 +311,7 @@ func (m mistake) hearingSteps(s state, do doer) {
 	hear(overloaded|notLeader, "the caller hears of the refusal of attempt", func(s *state) { s.inDoubt = s.inDoubt && m != refusalSettles })
 	hear(inDoubt, "the caller hears of the doubt of attempt", func(s *state) { s.inDoubt = true })
 	hear(ended, "the caller gives up the reply to attempt", func(s *state) { s.inDoubt = s.inDoubt || m != losesReplyLightly })
-	if m == strangerEndsAttempt {
+	if m == otherNodeEndsAttempt {
 		hear(notHere, "the caller hears from another node of attempt", func(s *state) { s.inDoubt = true })
 	}
 }

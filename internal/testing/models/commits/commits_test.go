@@ -72,7 +72,7 @@ func TestTodaysProtocolKeepsWhatGrantsGiveUp(t *testing.T) {
 	eachWorkload(t, func(t *testing.T, p publication) {
 		p.noGrants = true
 		for _, p.also = range []promise{takenBeforeLogged, needsAnotherShard} {
-			requireKept(t, mailboxCommit, search(p))
+			requireKept(t, bufferCommit, search(p))
 		}
 	})
 }
@@ -105,7 +105,7 @@ func TestEachMistakeInAPublicationIsCaught(t *testing.T) {
 		{firstLoggedGetsKey, []message{first, second}, false, wrongKey},
 		{ignoresSecondWait, []message{first}, true, missed},
 		{offersPastGrant, []message{first, reused}, true, twoContents},
-		{grantsUsedMailbox, []message{first, first}, false, doubled},
+		{grantsUsedBuffer, []message{first, first}, false, doubled},
 		{splitDropsGrant, []message{first, first}, false, doubled},
 		{restoreDropsGrant, []message{first, first}, false, doubled},
 		{forgetsEarlyMessage, []message{first}, false, disagreement},

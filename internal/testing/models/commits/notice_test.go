@@ -81,7 +81,7 @@ func (n notices) follow(s *noticeWorld, ordinary step) {
 	if ordinary.what == restore {
 		clear(s.notices[:])
 	}
-	if c := ordinary.who; ordinary.what == mailboxCommit && s.notices[c].to != 0 {
+	if c := ordinary.who; ordinary.what == bufferCommit && s.notices[c].to != 0 {
 		w := s.notices[c].to.holder()
 		onOffer := s.box.offered[w] == n.today.sends[c] || n.today.mistake == loggedBehindAnother
 		s.notices[c].logged = onOffer && !s.fenced[w] && !s.box.subscribed[1-w]

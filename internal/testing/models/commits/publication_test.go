@@ -29,7 +29,7 @@ const (
 	firstLoggedGetsKey   mistake = "the reserved key goes to the message that is logged first"
 	ignoresSecondWait    mistake = "the mailbox says logged although a second wait has come"
 	offersPastGrant      mistake = "other processes get offers while a grant stands"
-	grantsUsedMailbox    mistake = "a mailbox that has had a message gives a grant"
+	grantsUsedBuffer     mistake = "a mailbox that has had a message gives a grant"
 	splitDropsGrant      mistake = "a split leaves the grant behind"
 	restoreDropsGrant    mistake = "a backup leaves out the grant"
 	forgetsEarlyMessage  mistake = "the mailbox does not insert a message whose entry it lost"
@@ -41,7 +41,7 @@ const (
 // These steps are named in other files too.
 const (
 	cancellation        = "wait %d is cancelled"
-	mailboxCommit       = "the mailbox commits call %d"
+	bufferCommit        = "the mailbox commits call %d"
 	restore             = "the cluster is restored"
 	fastAcknowledgement = "the node acknowledges call %d on hearing of both commits"
 )
@@ -59,7 +59,7 @@ func (g grant) holder() int { return int(g) - 1 }
 const reservedKey = 9
 
 type world struct {
-	box   mailbox
+	box   buffer
 	waits [2]wait
 	calls [3]call
 	// deposed is the grant that a former leader of the mailbox still believes in.
@@ -67,7 +67,7 @@ type world struct {
 	faults  uint8
 }
 
-type mailbox struct {
+type buffer struct {
 	// rows has the messages in their order.
 	rows [2]row
 	// subscribed has the waits that the mailbox believes to be open, and offered what it has offered to each.
@@ -118,7 +118,7 @@ func (p publication) steps(s world, to func(step, world)) {
 		p.waitSteps(&s, w, do)
 	}
 	for c := range p.sends {
-		p.mailboxSteps(&s, c, do)
+		p.bufferSteps(&s, c, do)
 		p.earlyOfferSteps(&s, c, do)
 		p.answerSteps(&s, c, do)
 	}
@@ -135,12 +135,12 @@ func (p publication) processOf(w int) int {
 }
 
 // rowOf returns the row of an id, or else the first free one.
-func (b *mailbox) rowOf(id uint8) *row {
+func (b *buffer) rowOf(id uint8) *row {
 	return &b.rows[slices.IndexFunc(b.rows[:], func(r row) bool { return r.id == id || r.id == 0 })]
 }
 
 // owed returns the first message that a wait's process has not had.
-func (p publication) owed(b *mailbox, w int) message {
+func (p publication) owed(b *buffer, w int) message {
 	for _, r := range b.rows {
 		if !r.delivered[p.processOf(w)] {
 			return r.message
@@ -150,7 +150,7 @@ func (p publication) owed(b *mailbox, w int) message {
 }
 
 // advance ends every commit of the mailbox. It makes the ordinary offers, one at a time for each process.
-func (p publication) advance(b *mailbox) {
+func (p publication) advance(b *buffer) {
 	for w, subscribed := range b.subscribed {
 		busy := b.offered[w].id != 0 || !p.twoProcesses && b.offered[1-w].id != 0
 		barred := b.grant != 0 && b.grant.holder() != w && (p.mistake != offersPastGrant || !p.twoProcesses)
@@ -167,7 +167,7 @@ func (p publication) waitSteps(s *world, w int, do doer[world]) {
 		do("wait %d opens and subscribes", w, func(s *world) {
 			s.waits[w].opened = true
 			s.box.subscribed[w] = true
-			unused := s.box.rows[0].id == 0 || p.mistake == grantsUsedMailbox && p.owed(&s.box, w).id == 0
+			unused := s.box.rows[0].id == 0 || p.mistake == grantsUsedBuffer && p.owed(&s.box, w).id == 0
 			if unused && !p.noGrants && !s.box.subscribed[1-w] {
 				s.box.grant = grantTo(w)
 			}
@@ -210,12 +210,12 @@ func (p publication) hearClosing(s *world, w int) {
 	r.delivered[p.processOf(w)] = true
 }
 
-// mailboxSteps takes a call through the mailbox's log.
-func (p publication) mailboxSteps(s *world, c int, do doer[world]) {
+// bufferSteps takes a call through the mailbox's log.
+func (p publication) bufferSteps(s *world, c int, do doer[world]) {
 	switch it := s.calls[c]; it.stage {
 	case unsent:
 		do("the leader admits call %d", c, func(s *world) { s.calls[c] = call{stage: admitted} })
-		if s.box.grant != 0 && (s.box.rows[0].id == 0 || p.mistake == grantsUsedMailbox) {
+		if s.box.grant != 0 && (s.box.rows[0].id == 0 || p.mistake == grantsUsedBuffer) {
 			do("the leader admits call %d and offers it early", c, func(s *world) { s.calls[c] = call{stage: admitted, early: s.box.grant} })
 		}
 		if s.deposed != 0 {
@@ -228,7 +228,7 @@ func (p publication) mailboxSteps(s *world, c int, do doer[world]) {
 		do("the entry of call %d is lost", c, func(s *world) { s.calls[c].giveUp(p.mistake == refusesLostEntry) })
 		if !it.doomed {
 			do("the mailbox has no room for call %d", c, func(s *world) { s.calls[c].giveUp(p.mistake == refusesWhenFull) })
-			do(mailboxCommit, c, func(s *world) { p.commit(s, c) })
+			do(bufferCommit, c, func(s *world) { p.commit(s, c) })
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (r result) steps(s jobWorld, to func(step, jobWorld)) {
 	for c := range r.here {
 		r.callSteps(&s, c, do)
 	}
-	r.mailboxSteps(&s, do)
+	r.bufferSteps(&s, do)
 	r.offerSteps(&s, do)
 	if s.faults < r.faults {
 		r.faultSteps(do)
@@ -128,7 +128,7 @@ func (r result) subscribeProvisionally(s *jobWorld) {
 	}
 }
 
-func (r result) mailboxSteps(s *jobWorld, do doer[jobWorld]) {
+func (r result) bufferSteps(s *jobWorld, do doer[jobWorld]) {
 	do("the mailbox commits the message", nobody, func(s *jobWorld) {
 		s.stored = true
 		s.delivered = s.delivered || s.subscription == provisional && r.mistake == deliveredWhenOffered

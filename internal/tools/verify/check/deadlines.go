@@ -35,7 +35,7 @@ func (w *wait) spans(s *step) bool {
 // soleTakers calls judge for each instance that is the only one of its process with its correlation key.
 // Every message of that key is owed to it, since none can have been on its way to another.
 func (h *history) soleTakers(judge func(in *instance, acknowledged []*request)) {
-	for _, box := range h.mailboxes() {
+	for _, box := range h.correlationBuffers() {
 		acknowledged := where(box.messages, func(m *request) bool { return m.ack != nil })
 		for _, receivers := range box.receivers {
 			if len(receivers) == 1 {

@@ -97,7 +97,7 @@ func businessIDsAreExclusive(h *history, t *tally) {
 // messageStartsAreExclusive is Camunda's rule that a correlation key starts no
 // instance while one that it started is active.
 func messageStartsAreExclusive(h *history, t *tally) {
-	for _, box := range h.mailboxes() {
+	for _, box := range h.correlationBuffers() {
 		if box.starts() {
 			exclusion(t, "the starts by correlation key "+box.messages[0].Box, box.messages)
 		}

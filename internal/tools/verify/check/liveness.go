@@ -52,8 +52,8 @@ type liveness struct {
 	// stuckFences is empty unless they are tolerated.
 	stuckFences []stuckFence
 	// groups has each set of replicas that was ever listed, the catalog's too.
-	groups  []*group
-	tenures []*tenure
+	groups             []*group
+	ownershipIntervals []*ownershipInterval
 	// served marks when a node could reach a live majority of every group.
 	served map[string]track
 }
@@ -94,7 +94,7 @@ func newLiveness(r *record.Record, tolerated []string) *liveness {
 	if slices.Contains(tolerated, fenceBlocksMajority) {
 		l.stuckFences = l.findStuckFences(r.Probes)
 	}
-	l.findTenures(r)
+	l.findOwnershipIntervals(r)
 	for _, n := range l.nodes {
 		l.served[n] = l.newTrack()
 		for i := range l.ticks {
@@ -352,7 +352,7 @@ func (l *liveness) inTouch(key, other record.Key, from, until record.Time) bool 
 	near := l.groupsOf(key, from, until)
 	far := l.groupsOf(other, from, until)
 	if other == 0 {
-		far = l.groupsWhere(from, until, func(t *tenure) bool { return t.first <= t.last })
+		far = l.groupsWhere(from, until, func(t *ownershipInterval) bool { return t.first <= t.last })
 	}
 	if !l.allUp(near, from, until) || !l.allUp(far, from, until) {
 		return false
@@ -454,7 +454,9 @@ func (l *liveness) hitsGroupOf(n string, f *record.Fault, from, until record.Tim
 	hit := func(member string) bool {
 		return f.Hits(member) || f.Kind.OfLinks() && slices.Contains(l.farSide(f), member)
 	}
-	shared := func(t *tenure) bool { return t.group.live[n] != nil && slices.ContainsFunc(t.group.members, hit) }
+	shared := func(t *ownershipInterval) bool {
+		return t.group.live[n] != nil && slices.ContainsFunc(t.group.members, hit)
+	}
 	return len(l.groupsWhere(from, until, shared)) > 0
 }
 

@@ -15,15 +15,17 @@ const drift = 100 * time.Millisecond
 
 // A mailbox is the messages published under one name and correlation key, and
 // the instances that have that key.
-type mailbox struct {
+type correlationBuffer struct {
 	messages []*request
 	// receivers has the instances of each process.
 	receivers [][]*instance
 }
 
-func (b mailbox) starts() bool { return strings.HasSuffix(b.messages[0].Name, record.StartMessage) }
+func (b correlationBuffer) starts() bool {
+	return strings.HasSuffix(b.messages[0].Name, record.StartMessage)
+}
 
-func (h *history) mailboxes() (boxes []mailbox) {
+func (h *history) correlationBuffers() (boxes []correlationBuffer) {
 	byBox := map[string][]*instance{}
 	for _, in := range h.instances {
 		if box := in.started().Box; box != "" {
@@ -31,7 +33,7 @@ func (h *history) mailboxes() (boxes []mailbox) {
 		}
 	}
 	for _, messages := range groupBy(h.requestsOf(record.Publish), func(r *request) pair { return pair{r.Name, r.Box} }) {
-		boxes = append(boxes, mailbox{messages, groupBy(byBox[messages[0].Box], func(in *instance) string { return in.Process })})
+		boxes = append(boxes, correlationBuffer{messages, groupBy(byBox[messages[0].Box], func(in *instance) string { return in.Process })})
 	}
 	return boxes
 }
@@ -53,7 +55,7 @@ func oneTakerPerProcess(h *history, t *tally) {
 // Among several instances of a process, only the first proves a loss: the message
 // may have been on its way to another, which then left.
 func receiversGetTheirMessages(h *history, t *tally) {
-	for _, box := range h.mailboxes() {
+	for _, box := range h.correlationBuffers() {
 		for _, m := range where(box.messages, func(r *request) bool { return r.ack != nil }) {
 			for _, receivers := range box.receivers {
 				var inTime, slighted []*step
@@ -98,7 +100,7 @@ func (w *wait) took() *request {
 
 // messagesStartInstances excuses a message only while another holds its key.
 func messagesStartInstances(h *history, t *tally) {
-	for _, box := range where(h.mailboxes(), mailbox.starts) {
+	for _, box := range where(h.correlationBuffers(), correlationBuffer.starts) {
 		held := slices.ContainsFunc(slices.Concat(box.receivers...), func(in *instance) bool { return in.end() == nil })
 		for _, m := range box.messages {
 			if m.ack != nil && m.offered.Add(m.TTL) > h.Audit.Ended {
@@ -109,7 +111,7 @@ func messagesStartInstances(h *history, t *tally) {
 }
 
 func expiredMessagesReachNoLaterWait(h *history, t *tally) {
-	for _, box := range h.mailboxes() {
+	for _, box := range h.correlationBuffers() {
 		for _, in := range slices.Concat(box.receivers...) {
 			for _, w := range in.waitsFor(box.messages[0].Name) {
 				for _, m := range box.messages {

@@ -72,7 +72,7 @@ func (h *history) aliveAfter(m *request, repeat *record.Call) record.Time {
 // repeatsRenewExpiredMessages looks for a wait that was open during a renewed life and still waits,
 // although the message reached nobody.
 func repeatsRenewExpiredMessages(h *history, t *tally) {
-	for _, box := range h.mailboxes() {
+	for _, box := range h.correlationBuffers() {
 		var waits []*wait
 		for _, in := range slices.Concat(box.receivers...) {
 			waits = append(waits, in.waitsFor(box.messages[0].Name)...)

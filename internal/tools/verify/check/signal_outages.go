@@ -103,12 +103,12 @@ func (h *history) isOverdue(signal *request, in *instance, from, at record.Time)
 	if at <= limit {
 		return false
 	}
-	mailbox := h.keyOfBox[in.started().Box]
-	if !h.mayAwaitAnswer(signal, in, from, limit) || h.live.inTouch(in.Key, mailbox, from, limit) {
+	correlationBuffer := h.keyOfBox[in.started().Box]
+	if !h.mayAwaitAnswer(signal, in, from, limit) || h.live.inTouch(in.Key, correlationBuffer, from, limit) {
 		return true
 	}
 	_, hadTime := h.firstSpell(from, at, func(from, until record.Time) bool {
-		return h.live.inTouch(in.Key, mailbox, from, until) && h.live.inTouch(in.Key, h.keyOfSignal[signal.Name], from, until)
+		return h.live.inTouch(in.Key, correlationBuffer, from, until) && h.live.inTouch(in.Key, h.keyOfSignal[signal.Name], from, until)
 	})
 	return hadTime
 }
