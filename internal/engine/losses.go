@@ -132,7 +132,7 @@ func (l *losses) lossOf(group *record.Placement) *record.Loss {
 // would have to be wiped. The order itself gives up the group's own nodes, and any other must be named as gone.
 func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, gone []uint64, done func(silent []uint64, err error)) {
 	givenUp := slices.Concat(gone, group.Replicas, wait.GivenUp())
-	l.gossip.Canvass(l.rand.Uint64(), givenUp, func(silent, differing []uint64) {
+	l.gossip.PollVersions(l.rand.Uint64(), givenUp, func(silent, differing []uint64) {
 		dissent := dissentOf(silent, differing, givenUp)
 		toWipe := append([]uint64{}, slices.Compact(slices.Sorted(slices.Values(append(silent, wait.GivenUp()...))))...)
 		switch now := l.hosts.Control().StatusOf(group.Id).Wait; {

@@ -52,7 +52,7 @@ func (l *losses) goOnAlone(at inspection, group *record.Placement, gone []uint64
 		cmd.Loss = l.lossOf(group)
 		tell()
 	default:
-		l.gossip.Canvass(l.rand.Uint64(), gone, func(silent, differing []uint64) {
+		l.gossip.PollVersions(l.rand.Uint64(), gone, func(silent, differing []uint64) {
 			if err := dissentOf(silent, differing, gone); err != nil {
 				done(nil, err)
 				return

@@ -38,14 +38,14 @@ func (r *cycleRate) tick() {
 
 // cycleWork is what the process's cycles take in a tick, with the steps that follow them.
 func (c *account) cycleWork(speed float64) float64 {
-	return max(c.foreseenCycles*speed, c.cycles.perTick*c.timerWork/max(1, c.timersFired-c.turns))
+	return max(c.predictedCycles*speed, c.cycles.perTick*c.timerWork/max(1, c.timersFired-c.turns))
 }
 
-// foreseeCycles keeps the highest forecast for a while, since a commit reports only on the cycles that it has touched.
-func (c *account) foreseeCycles(share float64, now time.Duration) {
-	if share >= c.foreseenCycles || now > c.foreseenUntil {
-		c.foreseenCycles = share
-		c.foreseenUntil = now + 2*shortestPeriod
+// predictCycles keeps the highest forecast for a while, since a commit reports only on the cycles that it has touched.
+func (c *account) predictCycles(share float64, now time.Duration) {
+	if share >= c.predictedCycles || now > c.predictedUntil {
+		c.predictedCycles = share
+		c.predictedUntil = now + 2*shortestPeriod
 	}
 }
 
@@ -53,7 +53,7 @@ func (c *account) foreseeCycles(share float64, now time.Duration) {
 func (a *admission) limitCycles(speed float64, now time.Duration) {
 	var total, processes float64
 	for _, c := range a.all {
-		c.foreseeCycles(0, now)
+		c.predictCycles(0, now)
 		if work := c.cycleWork(speed); work >= 1 {
 			total += work
 			processes++

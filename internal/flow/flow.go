@@ -124,14 +124,14 @@ type Usage struct {
 	Periods     time.Duration
 	// TimersAdded is the timers that were set, less those that fired or were cancelled.
 	TimersAdded int
-	// Foreseen is what rehearsals say that the steps after the timers that were set will take.
-	Foreseen Work
-	// Unforeseen says that many timers have been set which still await their rehearsal.
-	Unforeseen bool
-	// ForeseenCycles is the share of the leader's time that they say all the process's cycles take, or zero.
-	ForeseenCycles float64
-	// Rehearsed is what those rehearsals took. It is no part of Work, but shows how fast the machine does such steps.
-	Rehearsed Work
+	// Predicted is what rehearsals say that the steps after the timers that were set will take.
+	Predicted Work
+	// Unpredicted says that many timers have been set which still await their rehearsal.
+	Unpredicted bool
+	// PredictedCycles is the share of the leader's time that they say all the process's cycles take, or zero.
+	PredictedCycles float64
+	// DryRunWork is what those rehearsals took. It is no part of Work, but shows how fast the machine does such steps.
+	DryRunWork Work
 	// CycleLag is the furthest that a cycle was still behind after it had fired.
 	CycleLag time.Duration
 	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.

@@ -95,17 +95,17 @@ func (f *foresight) committed(effects *shard.Effects) {
 		if timers.Set > 0 {
 			forecast.latest = timers
 			forecast.countSet(timers.Set)
-			usage.Rehearsed += f.rehearse(forecast)
-			usage.Unforeseen = usage.Unforeseen || forecast.isOverdue()
+			usage.DryRunWork += f.rehearse(forecast)
+			usage.Unpredicted = usage.Unpredicted || forecast.isOverdue()
 			f.countIfMisjudged(forecast, effects.Timers)
 		}
 		switch period := time.Duration(timers.Span) * time.Millisecond; {
 		case timers.Prospect == process.AfterDuration:
-			usage.Foreseen += forecast.charge()
+			usage.Predicted += forecast.charge()
 		case timers.Prospect == process.Recurring:
 			forecast.countOpen(timers, f.leader.Runtime.Now())
 			if period > 0 && period <= longestForeseenPeriod {
-				usage.ForeseenCycles += forecast.takes.Seconds() * float64(forecast.open) / max(period, time.Second).Seconds()
+				usage.PredictedCycles += forecast.takes.Seconds() * float64(forecast.open) / max(period, time.Second).Seconds()
 			}
 		}
 	}

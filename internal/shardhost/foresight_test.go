@@ -117,7 +117,7 @@ func TestCyclesThatEndBeforeTheirFirstOccurrenceAreNotCounted(t *testing.T) {
 		for range 200 {
 			r.offer(definition, 1, at(0))
 			_, usage := r.host.Costs()
-			most = max(most, usage[0].ForeseenCycles)
+			most = max(most, usage[0].PredictedCycles)
 		}
 		return most
 	}

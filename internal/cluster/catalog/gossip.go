@@ -68,9 +68,9 @@ type Gossip struct {
 	sources []uint64
 	pull    pull
 	// awaitedBy has the version that each of some nodes waits for this one to have.
-	awaitedBy map[uint64]uint64
-	waits     []*versionWait
-	canvasses []*canvass
+	awaitedBy    map[uint64]uint64
+	waits        []*versionWait
+	versionPolls []*versionPoll
 
 	// refreshing says that a query to the catalog is in flight. next has the callers of Refresh
 	// that came after it was sent, and so need another.

@@ -148,11 +148,11 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 func (m *StateMachine) Query(call *wire.Call, reply replica.Reply) {
 	cached, n := binary.Uvarint(call.GetBody())
 	version := m.current.Version()
-	receipt := &record.Receipt{ChangeId: m.current.changeID(min(cached, version))}
+	ack := &record.Receipt{ChangeId: m.current.changeID(min(cached, version))}
 	if sequence, size := binary.Uvarint(call.GetBody()[max(0, n):]); size > 0 {
-		receipt.SignOuts = m.signOutsAfter(sequence)
+		ack.SignOuts = m.signOutsAfter(sequence)
 	}
-	reply(&wire.Reply{Response: &api.Response{Key: version}, Receipt: receipt})
+	reply(&wire.Reply{Response: &api.Response{Key: version}, Receipt: ack})
 }
 
 // Lead implements replica.StateMachine.

@@ -90,8 +90,8 @@ func (g *Gossip) settleWithoutCatalog() {
 		g.send(node, mesh.Immediate, gossip)
 	}
 	shards = slices.DeleteFunc(shards, func(p *record.Placement) bool {
-		vouched := g.Cache.verifiedByMark() && slices.ContainsFunc(g.RecognizedBy(p.Id), func(node uint64) bool { return !slices.Contains(unsure, node) })
-		return !vouched && slices.ContainsFunc(p.Replicas, func(node uint64) bool { return slices.Contains(unsure, node) })
+		attested := g.Cache.verifiedByMark() && slices.ContainsFunc(g.RecognizedBy(p.Id), func(node uint64) bool { return !slices.Contains(unsure, node) })
+		return !attested && slices.ContainsFunc(p.Replicas, func(node uint64) bool { return slices.Contains(unsure, node) })
 	})
 	if len(shards) > 0 && !s.checking {
 		g.settleUnlessEnded(shards[s.checks%len(shards)].Id)
@@ -154,9 +154,9 @@ func (g *Gossip) handleNonce(from uint64, gossip *wire.Gossip) {
 	if s := &g.verification; s.done != nil && gossip.Echo == s.nonce {
 		s.answers[from] = gossip.Version
 	}
-	for _, c := range g.canvasses {
+	for _, c := range g.versionPolls {
 		if gossip.Echo == c.nonce {
-			c.answers[from] = canvassAnswer{version: gossip.Version, savedLoss: gossip.SavedLostAfter}
+			c.answers[from] = versionPollAnswer{version: gossip.Version, savedLoss: gossip.SavedLostAfter}
 		}
 	}
 }

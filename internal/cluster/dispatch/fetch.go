@@ -216,7 +216,7 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 		case inDoubt || len(jobs) > 0 && w.p == nil:
 			given := d.abandon(f)
 			if w.p != nil {
-				w.p.doubts = append(w.p.doubts, given)
+				w.p.unresolved = append(w.p.unresolved, given)
 			}
 			if len(d.abandoned) == 1 {
 				d.sendAbandoned()
@@ -251,7 +251,7 @@ func (d *Dispatcher) conclude(w *draw) {
 	if w.permit != nil {
 		if d.Runtime.Now() >= w.permit.until {
 			for _, f := range w.served {
-				p.doubts = append(p.doubts, d.abandon(f))
+				p.unresolved = append(p.unresolved, d.abandon(f))
 			}
 			w.jobs = nil
 		}

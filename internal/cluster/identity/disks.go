@@ -49,8 +49,8 @@ func (d *Disks) CatalogMarks(address string) []catalog.MarkFile {
 	return marks
 }
 
-// LastingReceiptsPath returns where the log in a member's folder keeps its lasting receipts, or "" if it needs none.
-func (d *Disks) LastingReceiptsPath(folder string) string {
+// ExternalRecordsPath returns where the log in a member's folder keeps its lasting receipts, or "" if it needs none.
+func (d *Disks) ExternalRecordsPath(folder string) string {
 	if d.StateDir == "" || d.TrustDisks {
 		return ""
 	}

@@ -20,8 +20,8 @@ import (
 //     If the user has deleted them all, nothing is left to contradict a new cluster.
 //  2. An only replica does not go on while the note shows that its cluster has grown beyond what its cache knows.
 
-// A lastingNote says which cluster a node belongs to, and how far that has grown.
-type lastingNote struct {
+// A externalNote says which cluster a node belongs to, and how far that has grown.
+type externalNote struct {
 	Cluster         uint64
 	Address, Folder string
 	// These are as in a membershipNote.
@@ -30,13 +30,13 @@ type lastingNote struct {
 	LastGroup            uint64
 }
 
-// readLastingNote returns the zero note for a file that is missing or damaged.
-func (p *Past) readLastingNote(name string) (note lastingNote) {
+// readExternalNote returns the zero note for a file that is missing or damaged.
+func (p *Past) readExternalNote(name string) (note externalNote) {
 	if p.StateDir == "" {
-		return lastingNote{}
+		return externalNote{}
 	}
 	if text, _, _ := readFile(p.StateFS, p.StateFS.PathJoin(p.StateDir, name)); json.Unmarshal(text, &note) != nil {
-		return lastingNote{}
+		return externalNote{}
 	}
 	return note
 }
@@ -45,11 +45,11 @@ func (p *Past) readLastingNote(name string) (note lastingNote) {
 // operator has let all the replicas go on with that.
 func (p *Past) NoteGrowth(allVerified func() bool) {
 	m := p.Catalog.Map()
-	note := lastingNote{m.Cluster, p.address, p.Dir, m.Restored().GetBackup(), p.RestoreFlags, len(m.Members), m.LastGroup}
-	if p.StateDir == "" || note == p.lasting || p.Verdict().Outgrown && !allVerified() {
+	note := externalNote{m.Cluster, p.address, p.Dir, m.Restored().GetBackup(), p.RestoreFlags, len(m.Members), m.LastGroup}
+	if p.StateDir == "" || note == p.external || p.Verdict().Outgrown && !allVerified() {
 		return
 	}
-	p.lasting = note
+	p.external = note
 	text, _ := json.Marshal(note)
 	// A move follows the join that calls for it, so the note of that join is durable before the node hears of the move.
 	p.Catalog.BeforeNextSave(func() {
@@ -61,7 +61,7 @@ func (p *Past) NoteGrowth(allVerified func() bool) {
 
 // findSurvivors returns the addresses of a few other members of the node's noted cluster whose data is on this machine.
 func (p *Past) findSurvivors() (addresses []string) {
-	own := p.lasting
+	own := p.external
 	if own.Cluster == 0 {
 		return nil
 	}
@@ -71,14 +71,14 @@ func (p *Past) findSurvivors() (addresses []string) {
 		if !strings.HasPrefix(name, notePrefix) || len(addresses) == maxKnownPeers {
 			continue
 		}
-		if note := p.readLastingNote(name); note.Cluster == own.Cluster && note.Address != own.Address && p.mayHoldData(note) {
+		if note := p.readExternalNote(name); note.Cluster == own.Cluster && note.Address != own.Address && p.mayHoldData(note) {
 			addresses = append(addresses, note.Address)
 		}
 	}
 	return addresses
 }
 
-func (p *Past) mayHoldData(note lastingNote) bool {
+func (p *Past) mayHoldData(note externalNote) bool {
 	names, err := p.ListFolder(note.Address, note.Folder)
 	isOfCluster := func(f memberFolder) bool { return f.cluster == note.Cluster }
 	return err != nil && !oserror.IsNotExist(err) || slices.ContainsFunc(memberFolders(names), isOfCluster)

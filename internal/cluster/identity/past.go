@@ -48,7 +48,7 @@ func Open(config Config) (*Past, error) {
 		return nil, err
 	}
 	p.folders = memberFolders(names)
-	p.lasting = p.readLastingNote(p.noteName())
+	p.external = p.readExternalNote(p.noteName())
 	if blank {
 		p.membership = p.readMembership()
 		p.survivors = p.findSurvivors()

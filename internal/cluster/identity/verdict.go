@@ -30,8 +30,8 @@ type evidence struct {
 	// lastLoggedGroup is the highest group that the log had when it was opened.
 	lastLoggedGroup uint64
 
-	// lasting is the latest note that the node has read or written in the state folder.
-	lasting lastingNote
+	// external is the latest note that the node has read or written in the state folder.
+	external externalNote
 	// membership is the note beside the marks, or nil. survivors are other members of the lasting note's cluster
 	// whose data is still on this machine. Both are looked for only if the cache is empty.
 	membership *membershipNote
@@ -58,7 +58,7 @@ type Verdict struct {
 
 func judge(e evidence) Verdict {
 	m := e.catalog
-	note := e.lasting
+	note := e.external
 	v := Verdict{
 		FirstDisk: e.firstDisk != 0 && e.firstDisk == m.Member(e.node).GetFirstDisk(),
 		CutShort:  e.cacheCutShort || m.LastGroup < e.lastLoggedGroup,

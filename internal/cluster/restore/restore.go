@@ -117,7 +117,7 @@ func Age(b backup.Times, at, now time.Time) string {
 // Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the backup's storage
 // and for backups, which may be nil, because it records the restore in both.
 func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Place) error {
-	if err := cmp.Or(o.Doubt, o.FindFiles(), o.refusalOfRepeats()); err != nil {
+	if err := cmp.Or(o.Ambiguity, o.FindFiles(), o.refusalOfRepeats()); err != nil {
 		return fmt.Errorf("%s: %w", o.config.flag(), err)
 	}
 	generation, err := o.claimGeneration(cluster, backups)

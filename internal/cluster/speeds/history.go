@@ -42,12 +42,12 @@ func (h *history) add(answers map[uint64]*wire.Speed) (isBusy bool) {
 	return isBusy
 }
 
-// lasting returns the speeds of the nodes that were measured in the last round, and in nearly all the others.
-func (h history) lasting() map[uint64]catalog.Speed {
+// sustained returns the speeds of the nodes that were measured in the last round, and in nearly all the others.
+func (h history) sustained() map[uint64]catalog.Speed {
 	if len(h) < keptRounds {
 		return nil
 	}
-	lasting := map[uint64]catalog.Speed{}
+	sustained := map[uint64]catalog.Speed{}
 	for node := range h[len(h)-1] {
 		var found []float64
 		for _, round := range h {
@@ -57,8 +57,8 @@ func (h history) lasting() map[uint64]catalog.Speed {
 		}
 		slices.Sort(found)
 		if n := len(found); n >= keptRounds-missedRounds {
-			lasting[node] = catalog.Speed{Low: found[1], Usual: (found[(n-1)/2] + found[n/2]) / 2, High: found[n-2]}
+			sustained[node] = catalog.Speed{Low: found[1], Usual: (found[(n-1)/2] + found[n/2]) / 2, High: found[n-2]}
 		}
 	}
-	return lasting
+	return sustained
 }

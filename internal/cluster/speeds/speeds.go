@@ -88,7 +88,7 @@ func (s *Scale) beginRound() {
 	for i, node := range nodes {
 		s.Loop.After(s.Round/2*time.Duration(i)/time.Duration(len(nodes)), func() { s.send(node, &wire.Speed{Measure: isBusy}) })
 	}
-	if measured := s.history.lasting(); len(measured) > 0 {
+	if measured := s.history.sustained(); len(measured) > 0 {
 		s.aside().Post(func() {
 			if change, gain := m.Weigh(measured); change != nil {
 				s.Loop.Post(func() { s.propose(m, change, gain) })

@@ -91,7 +91,7 @@ func (p *primary) discover() (cluster uint64, err error) {
 	}
 	cluster = b.Changes[0].Cluster
 	points, err := backup.FindPoints(p.place, cluster)
-	if err := cmp.Or(err, b.Doubt); err != nil {
+	if err := cmp.Or(err, b.Ambiguity); err != nil {
 		return 0, err
 	}
 	err = points.CheckSuccession(0)

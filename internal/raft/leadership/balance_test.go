@@ -10,8 +10,8 @@ import (
 func TestWhereTheLeadOfANodeThatIsHeldUpGoes(t *testing.T) {
 	const usualPace = Tick / 5
 	for name, c := range map[string]struct {
-		change func(*rig)
-		heir   uint64
+		change     func(*rig)
+		transferee uint64
 	}{
 		"to the next in line":      {func(*rig) {}, 2},
 		"to the steadier":          {func(r *rig) { r.Peers[0].HeldUp = 0.01 }, 3},
@@ -27,12 +27,12 @@ func TestWhereTheLeadOfANodeThatIsHeldUpGoes(t *testing.T) {
 		r := newRig(1, 1)
 		r.Facts.HeldUp = 0.1
 		c.change(r)
-		var heir uint64
+		var transferee uint64
 		took := r.until(func(d Decision) bool {
-			heir = d.PassTo
+			transferee = d.PassTo
 			return passes(d)
 		})
-		require.Equal(t, c.heir, heir, name)
+		require.Equal(t, c.transferee, transferee, name)
 		require.GreaterOrEqual(t, took, (settledTicks-1)*Tick, name)
 	}
 }
@@ -66,7 +66,7 @@ func TestASlowMachinePassesOnALeadThatItInherits(t *testing.T) {
 		// sinceRelief is how long ago it gave up another lead.
 		sinceRelief, theirPace time.Duration
 		otherIsAble            bool
-		heir                   uint64
+		transferee             uint64
 	}{
 		"to a far quicker machine":      {time.Second, ownPace / 3, true, 3},
 		"not to one a little quicker":   {time.Second, ownPace * 2 / 3, true, 0},
@@ -83,7 +83,7 @@ func TestASlowMachinePassesOnALeadThatItInherits(t *testing.T) {
 		r.Peers[0].Able = !c.otherIsAble
 		r.Peers[1].Able = c.otherIsAble
 		r.follow(2)
-		require.Equal(t, c.heir, r.tick().PassTo, name)
-		require.Equal(t, c.heir != 0, r.Condition(ms).Delay == smallDelay, name)
+		require.Equal(t, c.transferee, r.tick().PassTo, name)
+		require.Equal(t, c.transferee != 0, r.Condition(ms).Delay == smallDelay, name)
 	}
 }

@@ -64,12 +64,12 @@ type gauge struct {
 }
 
 // OnWork counts what an entry has cost the replica as the leader, by the state machine's meter and by the clock.
-func (s *Seat) OnWork(work uint64, took time.Duration) {
+func (s *Elector) OnWork(work uint64, took time.Duration) {
 	s.newWork += work
 	s.newBusy += took
 }
 
-func (s *Seat) measure(f *Facts) delay {
+func (s *Elector) measure(f *Facts) delay {
 	m := s.machine
 	var link time.Duration
 	for i, p := range f.Peers {
@@ -96,7 +96,7 @@ func (s *Seat) measure(f *Facts) delay {
 
 // avoidable returns the part of a leader's backlog that a rival would not have, even at half its speed. One that has a
 // backlog itself has no room for more.
-func (s *Seat) avoidable(backlog time.Duration, rival Peer) time.Duration {
+func (s *Elector) avoidable(backlog time.Duration, rival Peer) time.Duration {
 	own := s.machine.pace
 	if !s.machine.isFarSlowerThan(rival) || !s.machine.isLoaded() {
 		return 0
@@ -143,10 +143,10 @@ func (g *gauge) judge(excess float64) {
 //
 // That is not so if the node has little to do, or no more than the rival's. Nor is it if its other shards alone are more than
 // the rival has. A shard beside a busy one thus moves away, and the busy one stays.
-func (s *Seat) loadWouldFollow(rival Peer) bool {
+func (s *Elector) loadWouldFollow(rival Peer) bool {
 	m := s.machine
 	return m.isLoaded() && m.work > rival.Work*3/2 && !s.hasBusierNeighbours(rival)
 }
 
 // hasBusierNeighbours reports whether the node's other shards alone are clearly more work than all of a rival's.
-func (s *Seat) hasBusierNeighbours(rival Peer) bool { return s.machine.work > s.work+rival.Work*5/4 }
+func (s *Elector) hasBusierNeighbours(rival Peer) bool { return s.machine.work > s.work+rival.Work*5/4 }

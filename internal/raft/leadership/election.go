@@ -25,12 +25,12 @@ const (
 	ballotTicks = 3
 	// longestStoreTicks bounds the wait for a voter's disk, because one stall may have made it look far slower than it is.
 	longestStoreTicks = 100
-	// handicapAttempts is how many turns to campaign a replica with a handicap leaves to the others.
-	handicapAttempts = 3
+	// impairedAttempts is how many turns to campaign a replica with a handicap leaves to the others.
+	impairedAttempts = 3
 	// Beacons are sent for beaconTicks after the leader's link was longer than beaconLink.
 	beaconTicks, beaconLink = 30, 10 * time.Millisecond
-	// doubtTicks is how long a leader must lag before it is doubted, and secondTicks how long the other follower's doubt counts.
-	doubtTicks, secondTicks = 2, 10
+	// suspicionTicks is how long a leader must lag before it is doubted, and peerSuspicionTicks how long the other follower's doubt counts.
+	suspicionTicks, peerSuspicionTicks = 2, 10
 )
 
 // An election holds a replica's timers.
@@ -45,7 +45,7 @@ type election struct {
 	// attempts counts its turns to campaign since then, and attemptedAt is the silence at the latest.
 	attempts, attemptedAt int
 	// balloted says that an election has begun since then, and outbidden that it has taken a turn early, to answer a rival.
-	balloted, outbidden bool
+	balloted, campaignedEarly bool
 	// roundTrip is how many ticks the latest vote for this replica took to fetch.
 	roundTrip int
 	// voteTicks adds the time that the voter needs to store it. It is zero once another leader has been heard.
@@ -55,9 +55,9 @@ type election struct {
 	supported bool
 
 	// lagging counts the ticks in a row at which the leader was far behind. The other two count down.
-	lagging, beacons, seconded int
-	// forsaken says that both followers doubt the leader.
-	forsaken bool
+	lagging, beacons, peerSuspicion int
+	// bothSuspect says that both followers doubt the leader.
+	bothSuspect bool
 }
 
 // A Voter is a peer whose vote the replica may need.
@@ -73,37 +73,37 @@ func ticksIn(d time.Duration) int { return int(d / Tick) }
 func ticksToStore(sync time.Duration) int { return min(ticksIn(3*sync), longestStoreTicks) }
 
 // Silence returns the ticks since the replica heard its leader.
-func (s *Seat) Silence() int { return s.silence }
+func (s *Elector) Silence() int { return s.silence }
 
 // Supporter returns the peer whose vote the replica has lately been promised, or zero.
-func (s *Seat) Supporter() uint64 { return s.supporter }
+func (s *Elector) Supporter() uint64 { return s.supporter }
 
 // Supported reports whether a peer has backed the replica's latest campaign.
-func (s *Seat) Supported() bool { return s.supported }
+func (s *Elector) Supported() bool { return s.supported }
 
 // Ignores reports whether the entries and heartbeats of a term are to be dropped.
-func (s *Seat) Ignores(term uint64) bool { return s.forsaken && term == s.formerTerm }
+func (s *Elector) Ignores(term uint64) bool { return s.bothSuspect && term == s.formerTerm }
 
 // OnLeaderHeard is called for each entry and heartbeat that is not dropped.
-func (s *Seat) OnLeaderHeard(leader, term uint64, now time.Duration) {
+func (s *Elector) OnLeaderHeard(leader, term uint64, now time.Duration) {
 	if leader != s.former || term != s.formerTerm {
-		s.forgetDoubts()
+		s.clearSuspicion()
 		s.former = leader
 		s.predecessor = leader
 		s.formerTerm = term
 		s.knownSince = now
-	} else if gap := now - s.heardAt; gap < longestPatience*Tick {
+	} else if gap := now - s.heardAt; gap < maxElectionTimeout*Tick {
 		s.machine.lateLeader.note(gap - Tick)
 	}
 	s.heardAt = now
 	s.silence = 0
 	s.attempts = 0
 	s.balloted = false
-	s.outbidden = false
+	s.campaignedEarly = false
 	s.voteTicks = 0
 	// The followers take their turns in the order of the members, except that a slow one lets the other go first.
-	s.campaignAt = s.machine.patience() + s.place(s.self)
-	if s.place(leader) < s.place(s.self) {
+	s.campaignAt = s.machine.electionTimeout() + s.rank(s.self)
+	if s.rank(leader) < s.rank(s.self) {
 		s.campaignAt--
 	}
 	if s.slow {
@@ -111,10 +111,10 @@ func (s *Seat) OnLeaderHeard(leader, term uint64, now time.Duration) {
 	}
 }
 
-func (e *election) forgetDoubts() {
+func (e *election) clearSuspicion() {
 	e.lagging = 0
-	e.seconded = 0
-	e.forsaken = false
+	e.peerSuspicion = 0
+	e.bothSuspect = false
 }
 
 func (e *election) onLeading() {
@@ -122,16 +122,16 @@ func (e *election) onLeading() {
 	e.beacons = 0
 	e.attempts = 0
 	e.balloted = false
-	e.outbidden = false
-	e.forgetDoubts()
+	e.campaignedEarly = false
+	e.clearSuspicion()
 }
 
 // OnDeposed has a former leader campaign at the next tick. If there is a new leader it will have been
 // heard by then, and if not, nobody else is about to campaign. But a candidate that this replica has
 // just voted for needs time to win.
-func (s *Seat) OnDeposed(votedForOther bool) {
+func (s *Elector) OnDeposed(votedForOther bool) {
 	s.onLeading()
-	s.silence = longestPatience
+	s.silence = maxElectionTimeout
 	s.campaignAt = s.silence + 1
 	if votedForOther {
 		s.OnBallot()
@@ -139,7 +139,7 @@ func (s *Seat) OnDeposed(votedForOther bool) {
 }
 
 // OnGone takes the news that a node's machine refuses connections.
-func (s *Seat) OnGone(node uint64) (d Decision) {
+func (s *Elector) OnGone(node uint64) (d Decision) {
 	if node == s.former {
 		s.giveUpLeader(&d)
 	}
@@ -147,12 +147,12 @@ func (s *Seat) OnGone(node uint64) (d Decision) {
 }
 
 // giveUpLeader ends the follower's patience, unless an election is under way.
-func (s *Seat) giveUpLeader(d *Decision) {
+func (s *Elector) giveUpLeader(d *Decision) {
 	if s.attempts > 0 || s.balloted {
 		return
 	}
 	d.Forget = true
-	s.silence = max(s.silence, longestPatience)
+	s.silence = max(s.silence, maxElectionTimeout)
 	s.campaignAt = s.silence + 2
 	if !s.slow {
 		d.Campaign = s.attempt()
@@ -160,58 +160,58 @@ func (s *Seat) giveUpLeader(d *Decision) {
 }
 
 // OnBeacon takes the other follower's word on whether it doubts the leader.
-func (s *Seat) OnBeacon(from uint64, doubts bool) (d Decision) {
+func (s *Elector) OnBeacon(from uint64, suspects bool) (d Decision) {
 	if from == s.former {
 		return d
 	}
-	s.seconded = 0
-	if doubts {
-		s.seconded = secondTicks
+	s.peerSuspicion = 0
+	if suspects {
+		s.peerSuspicion = peerSuspicionTicks
 	}
-	s.reviewDoubts(&d)
+	s.reviewSuspicion(&d)
 	return d
 }
 
-func (s *Seat) reviewDoubts(d *Decision) {
-	before := s.forsaken
-	s.forsaken = s.lagging >= doubtTicks && s.seconded > 0
-	if s.forsaken && !before {
+func (s *Elector) reviewSuspicion(d *Decision) {
+	before := s.bothSuspect
+	s.bothSuspect = s.lagging >= suspicionTicks && s.peerSuspicion > 0
+	if s.bothSuspect && !before {
 		s.giveUpLeader(d)
 	}
 }
 
-// OnOutbid is called when a replica without a leader has turned a rival down, or has been deposed by a peer that only
+// OnRivalRejected is called when a replica without a leader has turned a rival down, or has been deposed by a peer that only
 // has a later term. The other will support it now, even if it has ignored an earlier request, so there is no reason to wait.
-func (s *Seat) OnOutbid() (d Decision) {
-	if !s.outbidden && !s.balloted && s.voteTicks == 0 && s.able && s.heir == 0 {
-		s.outbidden = true
+func (s *Elector) OnRivalRejected() (d Decision) {
+	if !s.campaignedEarly && !s.balloted && s.voteTicks == 0 && s.able && s.transferee == 0 {
+		s.campaignedEarly = true
 		d.Campaign = s.attempt()
 	}
 	return d
 }
 
 // attempt schedules the next turn to campaign, with a back-off and some ticks of jitter, and reports whether to take this one.
-func (s *Seat) attempt() bool {
+func (s *Elector) attempt() bool {
 	s.supported = false
 	s.attempts++
 	s.attemptedAt = s.silence
 	s.campaignAt = s.silence + 1 + min(s.attempts, 8) + s.intN(3)
-	return s.able || s.attempts > handicapAttempts
+	return s.able || s.attempts > impairedAttempts
 }
 
 // OnBallot puts off a campaign that would disturb an election that is under way.
-func (s *Seat) OnBallot() {
+func (s *Elector) OnBallot() {
 	s.balloted = true
 	s.campaignAt = max(s.campaignAt, s.silence+ballotTicks)
 }
 
 // OnVoted gives a candidate the time to get the replica's vote, and to be heard as the leader.
-func (s *Seat) OnVoted(candidate Voter) {
+func (s *Elector) OnVoted(candidate Voter) {
 	s.campaignAt = max(s.campaignAt, s.silence+ticksIn(candidate.RoundTrip)+ballotTicks)
 }
 
 // OnSupported gives a candidate the time to fetch its supporter's vote.
-func (s *Seat) OnSupported(by Voter) {
+func (s *Elector) OnSupported(by Voter) {
 	s.supporter = by.ID
 	s.supported = true
 	s.roundTrip = ticksIn(by.RoundTrip)
@@ -223,7 +223,7 @@ func (s *Seat) OnSupported(by Voter) {
 
 // OnChosen is called when the leader tells the replica to take over. One vote is enough, so the leader's disk, which
 // may have stalled, is allowed for only as far as the other follower is as slow.
-func (s *Seat) OnChosen(leader Voter, otherVoteTakes time.Duration) {
+func (s *Elector) OnChosen(leader Voter, otherVoteTakes time.Duration) {
 	s.OnBallot()
 	leader.Sync = min(leader.Sync, otherVoteTakes)
 	s.OnSupported(leader)
@@ -231,7 +231,7 @@ func (s *Seat) OnChosen(leader Voter, otherVoteTakes time.Duration) {
 
 // OnPreVote shortens the wait for a slow supporter's vote, if a rival's pre-vote means that it will not come. The supporter's own
 // does, for it has restarted or missed the request. Another peer may just hear nobody, so its pre-vote counts only if the supporter is silent.
-func (s *Seat) OnPreVote(rival Voter, supporterIsSilent bool) {
+func (s *Elector) OnPreVote(rival Voter, supporterIsSilent bool) {
 	quicker := s.roundTrip + ticksToStore(rival.Sync)
 	if (rival.ID == s.supporter || supporterIsSilent) && quicker < s.voteTicks {
 		s.voteTicks = quicker
@@ -242,9 +242,9 @@ func (s *Seat) OnPreVote(rival Voter, supporterIsSilent bool) {
 // WinsTie reports whether the pre-vote of a rival with an equal log is to be withheld. Two replicas that campaign at the
 // same moment would each grant the other's, and then each vote for itself. Raft answers even a pre-vote only
 // after the next sync, so a slow disk on either side makes that moment longer.
-func (s *Seat) WinsTie(rival Voter, ownSync time.Duration) bool {
+func (s *Elector) WinsTie(rival Voter, ownSync time.Duration) bool {
 	answerTicks := ticksIn(rival.RoundTrip) + ticksToStore(max(ownSync, rival.Sync))
-	return s.attempts > 0 && s.silence-s.attemptedAt <= 1+answerTicks && s.place(s.self) < s.place(rival.ID)
+	return s.attempts > 0 && s.silence-s.attemptedAt <= 1+answerTicks && s.rank(s.self) < s.rank(rival.ID)
 }
 
 // awaitVotes puts off the next campaign until a vote that is asked for now can have come.
@@ -254,12 +254,12 @@ func (e *election) awaitVotes() { e.campaignAt = max(e.campaignAt, e.silence+e.v
 //
 // Raft deposes a leader that has heard from no quorum within QuorumTicks. Answers come steadily over any link,
 // but the first takes a round trip. So Raft's time passes more slowly until then, if the link is that slow.
-func (s *Seat) TicksRaft() bool {
+func (s *Elector) TicksRaft() bool {
 	firstAnswer := s.roundTrip + ballotTicks
 	return s.ledTicks >= firstAnswer || (1+s.ledTicks)%(1+firstAnswer/QuorumTicks) == 0
 }
 
-func (s *Seat) tickElection(f *Facts, d *Decision) {
+func (s *Elector) tickElection(f *Facts, d *Decision) {
 	if f.Leader == 0 && f.StoringVote {
 		// Its own vote counts, for itself or for another, only once it is durable.
 		s.campaignAt = max(s.campaignAt, s.silence+ballotTicks)
@@ -269,7 +269,7 @@ func (s *Seat) tickElection(f *Facts, d *Decision) {
 	}
 	s.silence++
 	// Both followers have forgotten a silent leader by the time that the first campaigns.
-	d.Forget = s.silence >= s.machine.patience()-1
+	d.Forget = s.silence >= s.machine.electionTimeout()-1
 	s.watchLeader(f, d)
 	if s.silence >= s.campaignAt {
 		d.Campaign = s.attempt()
@@ -277,10 +277,10 @@ func (s *Seat) tickElection(f *Facts, d *Decision) {
 }
 
 // watchLeader is steps 2 to 4.
-func (s *Seat) watchLeader(f *Facts, d *Decision) {
+func (s *Elector) watchLeader(f *Facts, d *Decision) {
 	leader, found := f.peer(s.former)
 	if !found || len(f.Peers) < 2 {
-		s.forgetDoubts()
+		s.clearSuspicion()
 		return
 	}
 	other := f.Peers[0]
@@ -291,19 +291,19 @@ func (s *Seat) watchLeader(f *Facts, d *Decision) {
 	link := min(leader.Link, s.machine.now-s.knownSince)
 	withoutLeader := other.Link + 2*max(f.UsualSync, other.Sync)
 	s.lagging++
-	if link < time.Duration(s.machine.lateTick.patience()-2)*Tick+withoutLeader*3/2 {
+	if link < time.Duration(s.machine.lateTick.electionTimeout()-2)*Tick+withoutLeader*3/2 {
 		s.lagging = 0
 	}
-	s.seconded = max(0, s.seconded-1)
+	s.peerSuspicion = max(0, s.peerSuspicion-1)
 	s.beacons = max(0, s.beacons-1)
 	if link > beaconLink {
 		s.beacons = beaconTicks
 	}
 	d.Beacon = s.beacons > 0
 	// A replica that may not lead may not vote for every log either, so the two might end up without any leader.
-	d.Doubts = f.MayLead && (s.lagging >= doubtTicks || d.Forget)
+	d.Suspects = f.MayLead && (s.lagging >= suspicionTicks || d.Forget)
 	if !f.MayLead {
 		s.lagging = 0
 	}
-	s.reviewDoubts(d)
+	s.reviewSuspicion(d)
 }

@@ -4,9 +4,9 @@ import "time"
 
 const (
 	// Patience is how many ticks of silence make a follower campaign. It is the shortest on a calm machine.
-	shortestPatience, longestPatience = 4, 10
-	// hiccupTicks is the time in which the memory of a hiccup fades to about a third.
-	hiccupTicks = 200
+	minElectionTimeout, maxElectionTimeout = 4, 10
+	// latenessFadeTicks is the time in which the memory of a hiccup fades to about a third.
+	latenessFadeTicks = 200
 	// workTicks is the time over which work is averaged.
 	workTicks = 10
 	// paceWork is the amount of work by which the speeds of machines are compared.
@@ -18,7 +18,7 @@ type Machine struct {
 	// now is the time of the last tick, and elapsed the time between that and the one before.
 	now, elapsed time.Duration
 	// lateTick and lateLeader are the longest that a tick and a leader's message have lately been late.
-	lateTick, lateLeader hiccup
+	lateTick, lateLeader recentLateness
 	cores                uint64
 	// work is that of all the seats, in each tick and for each core, and busy the time that it took.
 	work, nextWork uint64
@@ -90,16 +90,18 @@ func (m *Machine) isLoaded() bool { return m.busy > Tick/20 }
 // lateness is how long the node was held up before the last tick.
 func (m *Machine) lateness() time.Duration { return m.elapsed - Tick }
 
-// patience is longer where silences are usual, as on a busy host.
-func (m *Machine) patience() int { return max(m.lateTick, m.lateLeader).patience() }
+// electionTimeout is longer where silences are usual, as on a busy host.
+func (m *Machine) electionTimeout() int { return max(m.lateTick, m.lateLeader).electionTimeout() }
 
 // A hiccup is the fading memory of something that was late.
-type hiccup time.Duration
+type recentLateness time.Duration
 
-func (h *hiccup) note(late time.Duration) { *h = max(*h, hiccup(min(late, longestPatience*Tick/2))) }
+func (h *recentLateness) note(late time.Duration) {
+	*h = max(*h, recentLateness(min(late, maxElectionTimeout*Tick/2)))
+}
 
-func (h *hiccup) fade() { *h -= *h / hiccupTicks }
+func (h *recentLateness) fade() { *h -= *h / latenessFadeTicks }
 
-func (h hiccup) patience() int {
-	return min(max(shortestPatience, 3+ticksIn(3*time.Duration(h))), longestPatience)
+func (h recentLateness) electionTimeout() int {
+	return min(max(minElectionTimeout, 3+ticksIn(3*time.Duration(h))), maxElectionTimeout)
 }

@@ -70,8 +70,8 @@ type Facts struct {
 	Leader uint64
 	// MayLead says that it is safe for it to lead, and Ready that it has caught up.
 	MayLead, Ready bool
-	// Handicap says why another replica had better lead, however quick this one is, or is empty.
-	Handicap string
+	// Impairment says why another replica had better lead, however quick this one is, or is empty.
+	Impairment string
 	// StoringVote says that its vote is not durable yet.
 	StoringVote bool
 	// BestSync is a time that its disk has not beaten lately. A node that is short of processor time notices many syncs
@@ -100,7 +100,7 @@ type Decision struct {
 	// Forget has Raft forget its leader, so that it may vote for another. Campaign begins a pre-vote.
 	Forget, Campaign bool
 	// Beacon sends the peers a message that says whether the replica Doubts its leader.
-	Beacon, Doubts bool
+	Beacon, Suspects bool
 	// TimeDisk has an idle log write something, since only that shows that a disk has recovered.
 	TimeDisk bool
 	// PassTo, unless it is zero, is the replica that Raft is to transfer the lead to. It may be this one.
@@ -112,8 +112,8 @@ type Decision struct {
 	Abruptly bool
 }
 
-// A Seat is one replica's part in choosing its group's leader.
-type Seat struct {
+// A Elector is one replica's part in choosing its group's leader.
+type Elector struct {
 	machine *Machine
 	self    uint64
 	// members are in the order in which they are to lead.
@@ -126,19 +126,19 @@ type Seat struct {
 
 	election
 	gauge
-	office
+	transferState
 }
 
-// NewSeat returns the seat of one of a group's members. intN draws a number below n.
-func NewSeat(machine *Machine, group, self uint64, members []uint64, intN func(n int) int) *Seat {
-	s := &Seat{machine: machine, self: self, intN: intN, able: true}
+// NewElector returns the seat of one of a group's members. intN draws a number below n.
+func NewElector(machine *Machine, group, self uint64, members []uint64, intN func(n int) int) *Elector {
+	s := &Elector{machine: machine, self: self, intN: intN, able: true}
 	s.LineUp(group, members)
-	s.campaignAt = longestPatience + s.place(self)
+	s.campaignAt = maxElectionTimeout + s.rank(self)
 	return s
 }
 
 // LineUp puts the same members in another order.
-func (s *Seat) LineUp(group uint64, members []uint64) {
+func (s *Elector) LineUp(group uint64, members []uint64) {
 	// Half of a node's groups pass to each of its peers, whether their ids are consecutive or evenly spaced.
 	if bits.OnesCount64(group-1)%2 == 1 {
 		members = slices.Clone(members)
@@ -148,22 +148,22 @@ func (s *Seat) LineUp(group uint64, members []uint64) {
 }
 
 // Begin is called once, before the first tick.
-func (s *Seat) Begin() (d Decision) {
+func (s *Elector) Begin() (d Decision) {
 	if s.preferred() {
 		d.Campaign = s.attempt()
 	}
 	return d
 }
 
-func (s *Seat) place(member uint64) int { return slices.Index(s.members, member) }
+func (s *Elector) rank(member uint64) int { return slices.Index(s.members, member) }
 
-func (s *Seat) preferred() bool { return s.place(s.self) == 0 }
+func (s *Elector) preferred() bool { return s.rank(s.self) == 0 }
 
 // Able reports whether the replica had no handicap at the last tick.
-func (s *Seat) Able() bool { return s.able }
+func (s *Elector) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.
-func (s *Seat) Condition(sync time.Duration) Condition {
+func (s *Elector) Condition(sync time.Duration) Condition {
 	return Condition{
 		Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay),
 		Work: s.machine.work, Pace: s.machine.pace, Backlog: s.machine.backlog, HeldUp: s.heldUp,
@@ -171,16 +171,16 @@ func (s *Seat) Condition(sync time.Duration) Condition {
 }
 
 // Tick takes the facts of the moment.
-func (s *Seat) Tick(f Facts) (d Decision) {
-	s.able = f.Handicap == ""
+func (s *Elector) Tick(f Facts) (d Decision) {
+	s.able = f.Impairment == ""
 	s.heldUp = f.HeldUp
 	now := s.measure(&f)
 	if f.Leading {
 		s.election.onLeading()
-		s.tickOffice(&f, now, &d)
+		s.tickAsLeader(&f, now, &d)
 	} else {
 		s.tickElection(&f, &d)
-		s.tickOutOfOffice(&f, now, &d)
+		s.tickAsFollower(&f, now, &d)
 	}
 	return d
 }

@@ -11,14 +11,14 @@ const ms = time.Millisecond
 
 // A rig is one seat among the members 1, 2 and 3, whose peers are quick unless a test changes the facts.
 type rig struct {
-	*Seat
+	*Elector
 	Facts
 	now time.Duration
 	// Each tick takes elapsed, and the seat does work in it, which takes busy.
 	elapsed, busy time.Duration
 	work          uint64
 	// neighbour is another leader on the node, which does neighbourWork.
-	neighbour     *Seat
+	neighbour     *Elector
 	neighbourWork uint64
 	silent        bool
 }
@@ -27,7 +27,7 @@ func newRig(self, leader uint64) *rig {
 	members := []uint64{1, 2, 3}
 	machine := new(Machine)
 	noJitter := func(int) int { return 0 }
-	r := &rig{Seat: NewSeat(machine, 1, self, members, noJitter), neighbour: NewSeat(machine, 1, self, members, noJitter), elapsed: Tick}
+	r := &rig{Elector: NewElector(machine, 1, self, members, noJitter), neighbour: NewElector(machine, 1, self, members, noJitter), elapsed: Tick}
 	r.Facts = Facts{MayLead: true, Ready: true, BestSync: ms, UsualSync: ms}
 	for _, id := range members {
 		if id != self {
@@ -102,7 +102,7 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 		"slow links":    {func(r *rig) { r.slowLinks(400 * ms) }, 400 * ms, 500 * ms},
 		"one slow link": {func(r *rig) { r.Peers[0].Link = time.Second }, never, never},
 		"a stutter":     {func(r *rig) { r.elapsed = 250 * ms }, time.Second, 3 * time.Second},
-		"a handicap":    {func(r *rig) { r.Handicap = "it is stopping" }, Tick, Tick},
+		"a handicap":    {func(r *rig) { r.Impairment = "it is stopping" }, Tick, Tick},
 		"all disks are slow": {func(r *rig) {
 			r.BestSync = time.Second
 			r.setPeers(func(p *Peer) { p.Delay = 600 * ms })
@@ -225,7 +225,7 @@ func TestEachRestIsLongerUntilTheLeaderHasProvedItself(t *testing.T) {
 		for range 30 {
 			r.tick()
 		}
-		require.GreaterOrEqual(t, r.Seat.Condition(ms).Delay, 90*ms, "the next leader would pass the lead straight back")
+		require.GreaterOrEqual(t, r.Elector.Condition(ms).Delay, 90*ms, "the next leader would pass the lead straight back")
 		defer r.follow(1)
 		return 30*Tick + r.until(passes)
 	}
@@ -243,7 +243,7 @@ func TestOnlyAHealthyPreferredReplicaAsksForTheLead(t *testing.T) {
 	require.Equal(t, never, newRig(3, 2).until(passes))
 	for name, trouble := range map[string]func(*rig){
 		"behind":     func(r *rig) { r.Ready = false },
-		"handicap":   func(r *rig) { r.Handicap = "it is stopping" },
+		"handicap":   func(r *rig) { r.Impairment = "it is stopping" },
 		"slow disk":  func(r *rig) { r.BestSync = 30 * ms },
 		"stuttering": func(r *rig) { r.elapsed = 200 * ms },
 	} {
@@ -259,22 +259,22 @@ func TestWhenAFollowerCampaigns(t *testing.T) {
 		event func(*rig)
 		ticks time.Duration
 	}{
-		"the first follower":            {2, func(*rig) {}, shortestPatience},
-		"the second follower":           {3, func(*rig) {}, shortestPatience + 1},
+		"the first follower":            {2, func(*rig) {}, minElectionTimeout},
+		"the second follower":           {3, func(*rig) {}, minElectionTimeout + 1},
 		"a leader that lost its quorum": {2, func(r *rig) { r.OnDeposed(false) }, 1},
 		"a leader that voted":           {2, func(r *rig) { r.OnDeposed(true) }, ballotTicks},
 		"asked for its vote at the last moment": {2, func(r *rig) {
-			r.silence = shortestPatience - 1
+			r.silence = minElectionTimeout - 1
 			r.OnBallot()
 		}, ballotTicks},
 		"has voted for one that is far away": {2, func(r *rig) {
-			r.silence = shortestPatience - 1
+			r.silence = minElectionTimeout - 1
 			r.OnVoted(Voter{ID: 3, RoundTrip: 700 * ms})
 		}, 7 + ballotTicks},
 		"on a host that has just been busy": {2, func(r *rig) {
 			r.machine.lateTick.note(300 * ms)
 			r.OnLeaderHeard(1, 1, r.now)
-		}, longestPatience},
+		}, maxElectionTimeout},
 	} {
 		r := newRig(c.self, 1)
 		r.silent = true
@@ -300,8 +300,8 @@ func TestARefusedConnectionEndsThePatienceButDisturbsNoBallot(t *testing.T) {
 	r := newRig(2, 1)
 	require.Zero(t, r.OnGone(3))
 	require.Equal(t, Decision{Forget: true, Campaign: true}, r.OnGone(1))
-	require.True(t, r.OnOutbid().Campaign)
-	require.Zero(t, r.OnOutbid())
+	require.True(t, r.OnRivalRejected().Campaign)
+	require.Zero(t, r.OnRivalRejected())
 
 	r = newRig(2, 1)
 	r.OnChosen(Voter{ID: 1}, 0)
@@ -322,15 +322,15 @@ func TestAnHeirWaitsForItsLeadersSlowVoteOnlyIfNoOtherCanComeSooner(t *testing.T
 }
 
 func TestALeaderThatIsHeardIsLeftOnlyWhileBothFollowersDoubtIt(t *testing.T) {
-	doubts := func(d Decision) bool { return d.Doubts }
+	suspects := func(d Decision) bool { return d.Suspects }
 	r := newRig(2, 1)
 	r.slowLinks(2 * time.Second)
-	require.Equal(t, never, r.until(doubts), "the other follower is as far away")
+	require.Equal(t, never, r.until(suspects), "the other follower is as far away")
 	require.Zero(t, r.OnBeacon(3, true))
 
 	r.OnBeacon(3, false)
 	r.Peers[1].Link = ms
-	require.Equal(t, doubtTicks*Tick, r.until(doubts))
+	require.Equal(t, suspicionTicks*Tick, r.until(suspects))
 	require.Equal(t, never, r.until(campaigns))
 	require.False(t, r.Ignores(1))
 

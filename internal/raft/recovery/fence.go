@@ -52,8 +52,8 @@ type promise struct {
 
 func (p *promise) drop() { *p = promise{challenge: p.challenge + 1} }
 
-// vouch tells a recovering peer of its promise.
-func (p *promise) vouch(report *Report) {
+// attest tells a recovering peer of its promise.
+func (p *promise) attest(report *Report) {
 	p.challenge++
 	p.describe(report)
 }
@@ -63,7 +63,7 @@ func (p *promise) describe(report *Report) {
 		return
 	}
 	report.HoldsFence = true
-	report.Vouches = !report.Log.Last.Before(p.log.Last)
+	report.Attests = !report.Log.Last.Before(p.log.Last)
 	report.Log.Term = max(report.Log.Term, p.log.Term)
 }
 
@@ -136,7 +136,7 @@ func (m *Machine) recordFence(from *peer, report Report) {
 	}
 	third := m.third(from.id)
 	third.fenced = true
-	third.excused = third.excused || report.Vouches
+	third.excused = third.excused || report.Attests
 }
 
 // settleFence keeps exactly the fence that a peer relies on, whatever the disk said.

@@ -260,7 +260,7 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) 
 	switch {
 	case probe.Purpose == Recover:
 		report.Waives = p.question.ask(probe.Nonce)
-		p.promise.vouch(&report)
+		p.promise.attest(&report)
 	case probe.Purpose == RequestFence && current:
 		report.Fences = m.grantFence(p, contacts)
 	case probe.Purpose == ReleaseFence && current:

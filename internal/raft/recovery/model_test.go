@@ -42,8 +42,8 @@ type modelDisk struct {
 	log    raftLog
 	commit uint8
 	common uint8
-	// unreceipted says that the last entry has no receipt yet.
-	unreceipted bool
+	// unrecorded says that the last entry has no receipt yet.
+	unrecorded bool
 }
 
 type modelNode struct {
@@ -99,31 +99,31 @@ type world struct {
 	left        budget
 	// mayWait says that a disk has been bad while another was bad too, or had not been verified since
 	// a reboot. The group may then wait for an operator.
-	mayWait  bool
-	vouching vouching
+	mayWait   bool
+	attesting attesting
 	// commitsEarly breaks the rule that acknowledgements wait for receipts.
 	commitsEarly bool
 }
 
-// vouching says whether lasting receipts vouch for a rebooted disk.
-type vouching uint8
+// attesting says whether lasting receipts vouch for a rebooted disk.
+type attesting uint8
 
 const (
-	noVouchers vouching = iota
-	// keptVouchers are never set back, and restoredVouchers are part of each copy.
-	keptVouchers
-	restoredVouchers
+	noAttestations attesting = iota
+	// keptAttestations are never set back, and restoredAttestations are part of each copy.
+	keptAttestations
+	restoredAttestations
 )
 
-// isVouchedFor reports whether a node that reboots with some disk takes that for its own.
-func (w *world) isVouchedFor(i int, disk modelDisk) bool {
+// isAttested reports whether a node that reboots with some disk takes that for its own.
+func (w *world) isAttested(i int, disk modelDisk) bool {
 	n := &w.nodes[i]
 	own := n.disk
-	if own.unreceipted {
+	if own.unrecorded {
 		own.log.length--
 	}
 	matches := disk.durable == own.durable && disk.term == own.term && disk.voted == own.voted && disk.log.contains(own.log)
-	return w.vouching == restoredVouchers || w.vouching == keptVouchers && n.machine.Proven() && matches
+	return w.attesting == restoredAttestations || w.attesting == keptAttestations && n.machine.Proven() && matches
 }
 
 func nodeID(i int) uint64 { return uint64(i + 1) }
@@ -161,7 +161,7 @@ func (w *world) startWith(i int, mark markedState) {
 		}
 	}
 	n.leading = false
-	n.disk.unreceipted = false
+	n.disk.unrecorded = false
 	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
@@ -216,7 +216,7 @@ func always(contact Contact) Contacts { return func(uint64) Contact { return con
 func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
-	peer.disk.unreceipted = false
+	peer.disk.unrecorded = false
 	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
 	peer.save()
 	if delay {
@@ -282,13 +282,13 @@ func (w *world) elect(i, j int) (bool, error) {
 	for _, n := range []*modelNode{candidate, voter} {
 		n.disk.term = term
 		n.disk.voted = true
-		n.disk.unreceipted = false
+		n.disk.unrecorded = false
 		n.leading = n == candidate
 	}
 	if log := &candidate.disk.log; log.length < maxLog {
 		log.terms[log.length] = term
 		log.length++
-		candidate.disk.unreceipted = w.left.earlyTears > 0
+		candidate.disk.unrecorded = w.left.earlyTears > 0
 	}
 	return true, nil
 }
@@ -298,8 +298,8 @@ func (w *world) replicate(i, j int) (bool, error) {
 	if !w.copyLog(i, j) {
 		return false, nil
 	}
-	w.nodes[i].disk.unreceipted = false
-	w.nodes[j].disk.unreceipted = false
+	w.nodes[i].disk.unrecorded = false
+	w.nodes[j].disk.unrecorded = false
 	return true, w.commit(i)
 }
 
@@ -325,7 +325,7 @@ func (w *world) copyLog(i, j int) bool {
 		follower.disk.voted = false
 	}
 	follower.leading = false
-	follower.disk.unreceipted = follower.disk.unreceipted || follower.disk.log != leader.disk.log
+	follower.disk.unrecorded = follower.disk.unrecorded || follower.disk.log != leader.disk.log
 	follower.disk.log = leader.disk.log
 	follower.disk.commit = leader.disk.commit
 	w.advance(j)
@@ -355,7 +355,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == unnoticed && (a == unnoticed || b == unnoticed) && !w.thirdExposesOne(i, disk) || min(a, b) != unharmed && max(a, b, how) != wiped {
 		return false
 	}
-	vouched := how == unnoticed && w.isVouchedFor(i, disk)
+	vouched := how == unnoticed && w.isAttested(i, disk)
 	n.disk = disk
 	n.harm = how
 	if how == exposed {
@@ -383,7 +383,7 @@ func (w *world) tear(i int, how harm) bool {
 	if how != unharmed {
 		return w.spoil(i, disk, how)
 	}
-	vouched := w.isVouchedFor(i, disk)
+	vouched := w.isAttested(i, disk)
 	w.nodes[i].disk = disk
 	w.start(i, vouched)
 	return true
@@ -443,7 +443,7 @@ func faultSteps(i int) []step {
 				w.startWith(i, w.nodes[i].marked())
 			} else {
 				w.loseMark(i)
-				w.start(i, w.isVouchedFor(i, w.nodes[i].disk))
+				w.start(i, w.isAttested(i, w.nodes[i].disk))
 			}
 			return spend(&w.left.restarts)
 		}
@@ -464,7 +464,7 @@ func faultSteps(i int) []step {
 		fault("reboots from the copy", rollBack(unnoticed)),
 		fault("reboots without the end of its log", func(w *world) bool { return spend(&w.left.tears) && w.tear(i, unnoticed) }),
 		fault("reboots without an entry that has no receipt", func(w *world) bool {
-			return w.nodes[i].disk.unreceipted && spend(&w.left.earlyTears) && w.tear(i, unharmed)
+			return w.nodes[i].disk.unrecorded && spend(&w.left.earlyTears) && w.tear(i, unharmed)
 		}),
 		fault("moves to a spare machine", func(w *world) bool {
 			n := &w.nodes[i]

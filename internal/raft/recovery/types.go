@@ -159,9 +159,9 @@ type Report struct {
 	Fences bool
 	// HoldsFence says that the sender relies on such a promise from the receiver.
 	HoldsFence bool
-	// Vouches says that the sender's log also covers all that the receiver acknowledged before
+	// Attests says that the sender's log also covers all that the receiver acknowledged before
 	// that promise. The receiver then needs no answer from the third replica.
-	Vouches bool
+	Attests bool
 }
 
 // WithLog returns the report with a later state of the sender's log.

@@ -14,8 +14,8 @@ import (
 // The invariant: a replica acknowledges an entry, casts a vote or answers a probe only once that has its receipts. So
 // whatever passes for torn was never promised to anybody.
 
-// A receiptedLog is the part of a group's log that has its receipts. An election relies on no more.
-type receiptedLog struct {
+// A recordedLog is the part of a group's log that has its receipts. An election relies on no more.
+type recordedLog struct {
 	term uint64
 	last store.Position
 }
@@ -31,9 +31,9 @@ func (rn *raftNode) onStored(m *raftpb.Message) {
 
 // respond is called when that batch has its receipts too.
 func (rn *raftNode) respond(m *raftpb.Message) {
-	rn.receipted.term = max(rn.receipted.term, m.GetTerm())
+	rn.recorded.term = max(rn.recorded.term, m.GetTerm())
 	if n := len(m.Entries); n > 0 {
-		rn.receipted.last = store.Position{Index: m.Entries[n-1].GetIndex(), Term: m.Entries[n-1].GetTerm()}
+		rn.recorded.last = store.Position{Index: m.Entries[n-1].GetIndex(), Term: m.Entries[n-1].GetTerm()}
 	}
 	for _, response := range m.Responses {
 		switch {

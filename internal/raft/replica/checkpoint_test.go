@@ -78,7 +78,7 @@ func TestRowsThatAreBeingCarriedAreNoBacklog(t *testing.T) {
 	r.writer.Advance(0)
 	most := 0
 	for r.store.Durable().Index == 0 {
-		r.applying.Advance(carryPause / 2)
+		r.applying.Advance(retainPause / 2)
 		require.Zero(t, r.pressureAt(0))
 		most = max(most, r.store.DirtyBytes())
 	}

@@ -203,9 +203,9 @@ func (rn *raftNode) preferRoom(facts *leadership.Facts) {
 	if isFull && !slices.ContainsFunc(facts.Peers, func(p leadership.Peer) bool { return p.Able && rn.hasRoom(p.ID) }) {
 		return
 	}
-	if isFull && facts.Handicap == "" {
-		facts.Handicap = "its disk is nearly full"
-	} else if facts.Handicap != "" {
+	if isFull && facts.Impairment == "" {
+		facts.Impairment = "its disk is nearly full"
+	} else if facts.Impairment != "" {
 		return // Any heir is better than none.
 	}
 	for n, p := range facts.Peers {
@@ -260,5 +260,5 @@ func (h *Host) unfinishedSyncTime() time.Duration {
 	if h.writer.isIdle() {
 		return 0
 	}
-	return h.Runtime.Now() - h.writer.unreceipted[0] - tick
+	return h.Runtime.Now() - h.writer.unrecorded[0] - tick
 }

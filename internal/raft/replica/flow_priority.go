@@ -11,8 +11,8 @@ import (
 // followers give way to its leaders: briefly at any time, and for longer while a leader works off a burst.
 
 const (
-	// usualPatience is for how long an entry gives way outside a burst.
-	usualPatience = 25 * time.Millisecond
+	// usualYieldLimit is for how long an entry gives way outside a burst.
+	usualYieldLimit = 25 * time.Millisecond
 	// spareDelay is how far a follower lets itself fall behind in a burst.
 	spareDelay = 1500 * time.Millisecond
 	// spareSilence is the ticks without a leader after which it had better get ready to lead.
@@ -43,7 +43,7 @@ const (
 
 func (f *flowControl) applyPriority() applyPriority {
 	rn := f.node
-	leaderIsHealthy := rn.leader != 0 && rn.seat.Silence() <= spareSilence && rn.peerTraits[rn.leader]&fitToLead != 0
+	leaderIsHealthy := rn.leader != 0 && rn.elector.Silence() <= spareSilence && rn.peerTraits[rn.leader]&fitToLead != 0
 	switch {
 	case rn.leading:
 		return highPriority
@@ -92,12 +92,12 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	switch priority := s.priority.Load(); {
 	case priority == highPriority:
 		runtime.RunHigh(func() { inTurns(runtime.Yield) })
-	case priority == normalPriority || !s.isPatient():
+	case priority == normalPriority || !s.mayYield():
 		inTurns(runtime.Yield)
 	default:
 		runtime.RunLow(func(giveWay func()) {
 			inTurns(func() {
-				if s.isPatient() {
+				if s.mayYield() {
 					giveWay()
 				} else {
 					runtime.Yield()
@@ -107,8 +107,8 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	}
 }
 
-func (s *applyScheduler) isPatient() bool {
-	return s.load.bursting() || s.load.runtime.Now()-s.handedAt < usualPatience
+func (s *applyScheduler) mayYield() bool {
+	return s.load.bursting() || s.load.runtime.Now()-s.handedAt < usualYieldLimit
 }
 
 // yieldIfDue is called by the store, many times in a turn.

@@ -57,5 +57,5 @@ func TestOutsideABurstAFollowerGivesWayOnlyBriefly(t *testing.T) {
 			s.yieldIfDue()
 		}
 	})
-	require.InDelta(t, work+usualPatience, core.Now(), float64(core.takes))
+	require.InDelta(t, work+usualYieldLimit, core.Now(), float64(core.takes))
 }

@@ -11,11 +11,11 @@ import (
 type laneWriter struct {
 	host *Host
 	// submitted counts the parts.
-	submitted         uint64
-	batches, receipts partWaiters
-	// unreceipted says when each part was submitted that the disk owes receipts for, and lastBegan when the latest was.
-	unreceipted []time.Duration
-	lastBegan   time.Duration
+	submitted              uint64
+	batches, commitRecords partWaiters
+	// unrecorded says when each part was submitted that the disk owes receipts for, and lastBegan when the latest was.
+	unrecorded []time.Duration
+	lastBegan  time.Duration
 	// sampled counts the LogWriter's samples that the host has taken or passed over.
 	sampled int
 }
@@ -43,7 +43,7 @@ func (s *partWaiters) finish(part uint64) {
 	s.waiters = slices.Delete(s.waiters, 0, ran)
 }
 
-func (w *laneWriter) isIdle() bool { return len(w.unreceipted) == 0 }
+func (w *laneWriter) isIdle() bool { return len(w.unrecorded) == 0 }
 
 // await runs f once all that the host has given to the log so far has passed a stage.
 func (w *laneWriter) await(stage *partWaiters, f func()) {
@@ -66,13 +66,13 @@ func (w *laneWriter) await(stage *partWaiters, f func()) {
 func (w *laneWriter) submitIfDue() {
 	h := w.host
 	lanes := h.Log.Lanes()
-	hasRoom := w.submitted-w.batches.done < uint64(lanes) && len(w.unreceipted) < maxUnreceipted*lanes
+	hasRoom := w.submitted-w.batches.done < uint64(lanes) && len(w.unrecorded) < maxUnrecorded*lanes
 	if !h.holdings.begun || !hasRoom || !h.Log.Pending() || h.batches.gathers() {
 		return
 	}
 	w.submitted++
 	w.lastBegan = h.Runtime.Now()
-	w.unreceipted = append(w.unreceipted, w.lastBegan)
+	w.unrecorded = append(w.unrecorded, w.lastBegan)
 	h.Log.Submit()
 	h.LogWriter.batches.wake()
 }
@@ -83,10 +83,10 @@ func (w *laneWriter) onWritten(part *wal.Part) {
 	w.host.wake()
 }
 
-func (w *laneWriter) onReceipted(part uint64) {
+func (w *laneWriter) onRecorded(part uint64) {
 	w.takeSyncTimes()
-	w.unreceipted = slices.Delete(w.unreceipted, 0, int(part-w.receipts.done))
-	w.receipts.finish(part)
+	w.unrecorded = slices.Delete(w.unrecorded, 0, int(part-w.commitRecords.done))
+	w.commitRecords.finish(part)
 	w.host.wake()
 }
 

@@ -39,14 +39,14 @@ type awaitingLease struct {
 	reply Reply
 }
 
-type reign struct{ leader, term uint64 }
+type leaderTerm struct{ leader, term uint64 }
 
 // beginLeaseWait is called as the replica begins to lead.
 func (rn *raftNode) beginLeaseWait() {
 	if rn.former.term+1 == rn.term && rn.former.leader != rn.host.Self && rn.replica.classifier != nil {
 		rn.leadership.leases = leaseWait{from: rn.former.leader, until: rn.host.Runtime.Now() + awaitLeasesFor}
 	}
-	rn.former = reign{rn.host.Self, rn.term}
+	rn.former = leaderTerm{rn.host.Self, rn.term}
 }
 
 // keepsBack reports whether a call has to wait.
@@ -87,8 +87,8 @@ func (w *leaseWait) onLeadLost() {
 // noteOtherLeader has the state machine forget its leases, after step 2.
 func (rn *raftNode) noteOtherLeader(leader, term uint64) {
 	a := rn.replica.applier
-	passes := rn.former == reign{rn.host.Self, term - 1} && rn.replica.classifier != nil
-	rn.former = reign{leader, term}
+	passes := rn.former == leaderTerm{rn.host.Self, term - 1} && rn.replica.classifier != nil
+	rn.former = leaderTerm{leader, term}
 	a.withLeaser(func(l Leaser) {
 		if passes {
 			leases := l.PassLeases()

@@ -171,7 +171,7 @@ func (r *Replica) retainUnshared(index uint64) uint64 {
 // stranded reports whether a log-only leader has long had nobody to pass the lead to. Both of the
 // others may then have lost their disks.
 func (r *Replica) stranded() bool {
-	return r.logOnly && r.node != nil && r.node.leading && r.node.seat.TicksInOffice() > strandedTicks
+	return r.logOnly && r.node != nil && r.node.leading && r.node.elector.TicksSinceTransfer() > strandedTicks
 }
 
 // A stallDetector counts the ticks in which a leader has had entries waiting, and committed none.

@@ -72,8 +72,8 @@ func (r *Replica) update(config GroupConfig) {
 	r.Favourite = config.Favourite
 	if !slices.Equal(config.Replicas, r.Replicas) {
 		r.changeMembers(config.Replicas)
-	} else if r.node != nil && r.node.seat != nil {
-		r.node.seat.LineUp(r.ID, r.line())
+	} else if r.node != nil && r.node.elector != nil {
+		r.node.elector.LineUp(r.ID, r.line())
 	}
 	r.Origin.Pending = config.Origin.Pending
 	if !r.Origin.Pending {

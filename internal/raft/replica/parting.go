@@ -11,17 +11,17 @@ import (
 // A node that is told to stop first finds out which of its peers answer. Where one of a group's does and the other
 // does not, it leaves a fence with the first, so that it can return without its mark. See fence.go in package recovery.
 
-// farewell is the nonce of its probes. A peer writes to its log before it answers one, since a dead disk goes unnoticed on an idle node.
-const farewell = 1
+// shutdownNonce is the nonce of its probes. A peer writes to its log before it answers one, since a dead disk goes unnoticed on an idle node.
+const shutdownNonce = 1
 
 // Resign has the host pass on the lead of all its groups, take none again, and offer its fences. It is called until it
 // reports that the host leads no group that another node could, and has no fence left to offer.
-func (h *Host) Resign() (hasParted bool) {
+func (h *Host) Resign() (mayStop bool) {
 	if !h.resigned {
 		h.resigned = true
-		h.answeredFarewell = map[uint64]bool{}
+		h.answeredShutdownProbe = map[uint64]bool{}
 		for _, r := range h.replicas {
-			r.tendPartingFence()
+			r.updateShutdownFence()
 		}
 	}
 	return !slices.ContainsFunc(h.replicas, (*Replica).leadsWithOthers) && !slices.ContainsFunc(h.replicas, (*Replica).mayOweFence)
@@ -34,32 +34,32 @@ func (r *Replica) leadsWithOthers() bool {
 // mayOweFence reports whether exactly one peer is absent, or may yet turn out to be.
 func (r *Replica) mayOweFence() bool {
 	h := r.host
-	present := slices.DeleteFunc(r.others(), h.missesFarewell)
-	unheard := slices.ContainsFunc(present, func(peer uint64) bool { return !h.answeredFarewell[peer] })
+	present := slices.DeleteFunc(r.others(), h.isAbsentAtShutdown)
+	unheard := slices.ContainsFunc(present, func(peer uint64) bool { return !h.answeredShutdownProbe[peer] })
 	return r.mayOfferFence() && (len(present) == 1 || unheard)
 }
 
-// attendFarewell is both sides' part for a probe that may be a farewell.
-func (h *Host) attendFarewell(from uint64, probe *wire.Probe) {
+// onShutdownProbe is both sides' part for a probe that may be a farewell.
+func (h *Host) onShutdownProbe(from uint64, probe *wire.Probe) {
 	switch {
-	case probe.Nonce != farewell:
+	case probe.Nonce != shutdownNonce:
 	case !probe.Answer:
 		h.Log.RequestBatch()
 	case h.resigned:
-		h.answeredFarewell[from] = true
+		h.answeredShutdownProbe[from] = true
 	}
 }
 
-func (h *Host) missesFarewell(peer uint64) bool {
+func (h *Host) isAbsentAtShutdown(peer uint64) bool {
 	return h.resigned && h.Mesh.Dead(peer)
 }
 
 func (r *Replica) mayOfferFence() bool {
-	return len(r.Replicas) == 3 && r.needsFences() && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.partingFenceHeld
+	return len(r.Replicas) == 3 && r.needsFences() && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.shutdownFenceHeld
 }
 
-// tendPartingFence offers the fence before a stop, and takes it back afterwards.
-func (r *Replica) tendPartingFence() {
+// updateShutdownFence offers the fence before a stop, and takes it back afterwards.
+func (r *Replica) updateShutdownFence() {
 	h := r.host
 	if !h.resigned && !r.fences() && r.verified() {
 		r.recovery.SeekRelease()
@@ -68,11 +68,11 @@ func (r *Replica) tendPartingFence() {
 		return
 	}
 	purpose := recovery.Observe
-	if slices.ContainsFunc(r.others(), h.missesFarewell) {
+	if slices.ContainsFunc(r.others(), h.isAbsentAtShutdown) {
 		purpose = recovery.OfferFence
 	}
 	for _, peer := range r.others() {
-		h.Mesh.Send(peer, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(purpose), Nonce: farewell})
+		h.Mesh.Send(peer, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(purpose), Nonce: shutdownNonce})
 	}
 }
 

@@ -214,7 +214,7 @@ func (r *Replica) tickRecovery() {
 	r.tickConsultation()
 	r.askWhoHasRows()
 	r.askForIncarnation()
-	r.tendPartingFence()
+	r.updateShutdownFence()
 	r.sendProbes(r.recovery.FenceProbes(r.contact))
 	// Two followers may have nothing to say to each other, which must not pass for absence.
 	for _, peer := range r.others() {
@@ -246,7 +246,7 @@ func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
 func (r *Replica) contact(peer uint64) recovery.Contact {
 	h := r.host
 	switch silence := h.Mesh.Absence(peer); {
-	case h.missesFarewell(peer) && !r.hasArbiter():
+	case h.isAbsentAtShutdown(peer) && !r.hasArbiter():
 		return recovery.Absent
 	case silence < inTouchFor && h.Mesh.EverHeard(peer):
 		return recovery.InTouch
@@ -296,7 +296,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	if !r.lifecycle.logReconciled() || r.isObserver() || probe.Disk > uint32(recovery.Lost) {
 		return
 	}
-	r.host.attendFarewell(from, probe)
+	r.host.onShutdownProbe(from, probe)
 	if !probe.Answer {
 		r.answerProbe(from, probe)
 		r.takeOfferedFence(from, probe)
@@ -308,7 +308,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 		r.peersHeard = append(r.peersHeard, from)
 	}
 	report := decodeReport(probe)
-	r.partingFenceHeld = r.partingFenceHeld || report.Purpose == recovery.OfferFence && report.Vouches
+	r.shutdownFenceHeld = r.shutdownFenceHeld || report.Purpose == recovery.OfferFence && report.Attests
 	if r.recovery.MayRun() && r.recovery.Superseded(report) {
 		r.onSuperseded()
 		return
@@ -348,7 +348,7 @@ func encodeReport(report recovery.Report) *wire.Probe {
 		Answer: true, Purpose: wire.Probe_Purpose(report.Purpose), Nonce: report.Nonce,
 		Term: report.Log.Term, LastTerm: report.Log.Last.Term, LastIndex: report.Log.Last.Index,
 		CommittedTerm: report.Log.Committed.Term, CommittedIndex: report.Log.Committed.Index, CommonIndex: report.Log.Common,
-		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Vouches: report.Vouches,
+		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Vouches: report.Attests,
 		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives,
 		Incarnation: uint64(report.Own), YourIncarnation: uint64(report.Yours), ThirdIncarnation: uint64(report.Third),
 	}
@@ -363,7 +363,7 @@ func decodeReport(p *wire.Probe) recovery.Report {
 			Committed: recovery.Position{Index: p.CommittedIndex, Term: p.CommittedTerm},
 			Common:    p.CommonIndex,
 		},
-		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Vouches: p.Vouches,
+		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Attests: p.Vouches,
 		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives,
 		Own: recovery.Incarnation(p.Incarnation), Yours: recovery.Incarnation(p.YourIncarnation), Third: recovery.Incarnation(p.ThirdIncarnation),
 	}

@@ -86,9 +86,9 @@ func (rn *raftNode) updateReplicated() {
 // givenUpOn reports whether nothing is kept for a follower. One whose link is full seems to be dead now and then.
 func (rn *raftNode) givenUpOn(follower uint64, p tracker.Progress) bool {
 	h := rn.host
-	patience := transferTimeout / 2
+	timeout := transferTimeout / 2
 	if !rn.needsSnapshot(p) || rn.replica.sender.serves(follower) {
-		patience = max(patience, h.KeepLogFor)
+		timeout = max(timeout, h.KeepLogFor)
 	}
-	return h.Mesh.Stuck(follower) || h.Mesh.Dead(follower) && h.Mesh.Silence(follower) >= patience
+	return h.Mesh.Stuck(follower) || h.Mesh.Dead(follower) && h.Mesh.Silence(follower) >= timeout
 }

@@ -105,7 +105,7 @@ func (f *snapshotFetcher) onOffer(offer *raftpb.Message) {
 	if r.Origin.TakePart != nil { // A leader can be elected before this replica's first tick, and its rows are at hand.
 		r.restorer.tick()
 	}
-	switch reached := min(r.node.raft.BasicStatus().GetCommit(), r.node.receipted.last.Index); {
+	switch reached := min(r.node.raft.BasicStatus().GetCommit(), r.node.recorded.last.Index); {
 	case f.reportPosition(offer), f.active(), r.restorer.active():
 	case offer.GetIndex() <= reached && reached > 0 && r.node.forkedAt == 0:
 		r.node.acknowledge(offer, reached)

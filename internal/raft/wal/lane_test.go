@@ -126,7 +126,7 @@ func TestARollbackIsRecordedForAGroupWithoutALane(t *testing.T) {
 	older := r.backup()
 	r.grow(1, 1)
 	r.restore(older)
-	r.RecordDoubts(func(Recovery) Recovery { return Recovery{9} })
+	r.RecordRollbacks(func(Recovery) Recovery { return Recovery{9} })
 	r.grow(2, 1)
 	r.restart()
 	require.False(t, r.RolledBack())
@@ -140,7 +140,7 @@ func TestLanesOnRealThreadsWithRealFiles(t *testing.T) {
 	dir := t.TempDir()
 	options := Options{
 		FS: vfs.Default, Dir: filepath.Join(dir, "a", "raft"), MarkFS: vfs.Default, MarkPath: filepath.Join(dir, "b", "mark"),
-		LastingFS: vfs.Default, LastingPath: filepath.Join(dir, "c", "receipts"), LastingVouches: true,
+		ExternalFS: vfs.Default, ExternalPath: filepath.Join(dir, "c", "receipts"), ExternalAttests: true,
 		SegmentBytes: 16 << 10, SpareBytes: 128 << 10,
 	}
 	for round, lanes := range []int{1, 4, 2, 3} {
@@ -184,7 +184,7 @@ func TestLanesOnRealThreadsWithRealFiles(t *testing.T) {
 // runLanes gives each lane, the writer and the receipts a goroutine. submit returns once few enough parts are unfinished.
 func runLanes(t testing.TB, l *Log, run func(own *Lane, submit func(mostUnfinished int))) {
 	due := make(chan struct{}, 1)
-	unreceipted := make(chan *Batch, 4)
+	unrecorded := make(chan *Batch, 4)
 	written := make([]chan *Part, l.Lanes())
 	var lanes, stages sync.WaitGroup
 	for id := range written {
@@ -208,23 +208,23 @@ func runLanes(t testing.TB, l *Log, run func(own *Lane, submit func(mostUnfinish
 		})
 	}
 	stages.Go(func() {
-		defer close(unreceipted)
+		defer close(unrecorded)
 		for range due {
 			if b := l.Take(); b != nil && assert.NoError(t, b.Write()) {
 				for _, p := range b.Parts {
 					written[p.Lane] <- p
 				}
-				unreceipted <- b
+				unrecorded <- b
 			}
 		}
 	})
 	stages.Go(func() {
-		for first := range unreceipted {
+		for first := range unrecorded {
 			batches := []*Batch{first}
-			for len(unreceipted) > 0 {
-				batches = append(batches, <-unreceipted)
+			for len(unrecorded) > 0 {
+				batches = append(batches, <-unrecorded)
 			}
-			assert.NoError(t, l.WriteReceipts(batches))
+			assert.NoError(t, l.WriteCommitRecords(batches))
 		}
 	})
 	lanes.Wait()

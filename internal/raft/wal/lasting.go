@@ -27,28 +27,28 @@ import (
 // each either old or new. A free place has a chain value of zero.
 //
 //	record  group:8 lastIndex:8 lastTerm:8 chain:8 sum:8 voucherIndex:8 voucherTerm:8 voucherDigest:8
-const lastingReceiptBytes = 64
+const externalRecordBytes = 64
 
-// A lastingReceipt says that a group's log reached an entry with the batch that has a chain value.
-type lastingReceipt struct {
+// A externalRecord says that a group's log reached an entry with the batch that has a chain value.
+type externalRecord struct {
 	group uint64
 	last  entryID
 	chain uint64
 	// voucher is zero unless the group is verified. earned is what it would be then, and is not stored.
-	voucher, earned voucher
+	attestation, candidate attestation
 	// reached says that Open has found the state that the voucher names.
 	reached bool
 }
 
-func (r lastingReceipt) isFree() bool { return r.chain == 0 }
+func (r externalRecord) isFree() bool { return r.chain == 0 }
 
-func (r lastingReceipt) sum() uint64 { return hashWords(r.group, r.last.index, r.last.term, r.chain) }
+func (r externalRecord) sum() uint64 { return hashWords(r.group, r.last.index, r.last.term, r.chain) }
 
-type lastingFile struct {
-	options  Options
-	file     syncedFile
-	buffer   []byte
-	receipts []lastingReceipt
+type externalFile struct {
+	options Options
+	file    syncedFile
+	buffer  []byte
+	records []externalRecord
 	// replayed has the chain values that Open found in the file, and says whether the log has those batches.
 	replayed map[uint64]bool
 	// unsaved says that the receipts differ from the file, and failing that the last attempt to save them failed.
@@ -56,54 +56,54 @@ type lastingFile struct {
 }
 
 // read loads the records that are valid.
-func (f *lastingFile) read() {
-	if f.options.LastingPath == "" {
+func (f *externalFile) read() {
+	if f.options.ExternalPath == "" {
 		return
 	}
-	file, err := f.options.LastingFS.Open(f.options.LastingPath)
+	file, err := f.options.ExternalFS.Open(f.options.ExternalPath)
 	if err != nil {
 		return
 	}
 	defer file.Close()
 	data, _ := readWhole(file, nil)
 	f.replayed = map[uint64]bool{}
-	for record := range slices.Chunk(data, lastingReceiptBytes) {
+	for record := range slices.Chunk(data, externalRecordBytes) {
 		words := wordReader{rest: record}
-		r := lastingReceipt{group: words.word(), last: entryID{words.word(), words.word()}, chain: words.word()}
+		r := externalRecord{group: words.word(), last: entryID{words.word(), words.word()}, chain: words.word()}
 		isValid := words.word() == r.sum()
-		r.voucher = voucher{entryID{words.word(), words.word()}, words.word()}
+		r.attestation = attestation{entryID{words.word(), words.word()}, words.word()}
 		if !isValid {
-			r = lastingReceipt{}
+			r = externalRecord{}
 		}
-		f.receipts = append(f.receipts, r)
+		f.records = append(f.records, r)
 		f.replayed[r.chain] = false
 	}
 }
 
-func (f *lastingFile) onReplay(chain uint64) {
+func (f *externalFile) onReplay(chain uint64) {
 	if _, named := f.replayed[chain]; named {
 		f.replayed[chain] = true
 	}
 }
 
 // of returns a group's receipt, or nil.
-func (f *lastingFile) of(group uint64) *lastingReceipt {
-	for i, r := range f.receipts {
+func (f *externalFile) of(group uint64) *externalRecord {
+	for i, r := range f.records {
 		if r.group == group && !r.isFree() {
-			return &f.receipts[i]
+			return &f.records[i]
 		}
 	}
 	return nil
 }
 
 // record notes how far a group has got. Only a verified group's receipt may go back, as when a leader replaces entries.
-func (f *lastingFile) record(next lastingReceipt, verified bool) {
+func (f *externalFile) record(next externalRecord, verified bool) {
 	place := f.of(next.group)
 	if place == nil {
-		if !slices.ContainsFunc(f.receipts, lastingReceipt.isFree) {
-			f.receipts = append(f.receipts, lastingReceipt{})
+		if !slices.ContainsFunc(f.records, externalRecord.isFree) {
+			f.records = append(f.records, externalRecord{})
 		}
-		place = &f.receipts[slices.IndexFunc(f.receipts, lastingReceipt.isFree)]
+		place = &f.records[slices.IndexFunc(f.records, externalRecord.isFree)]
 	}
 	if place.last.before(next.last) || verified && place.last != next.last {
 		place.group = next.group
@@ -114,79 +114,79 @@ func (f *lastingFile) record(next lastingReceipt, verified bool) {
 }
 
 // recordBatch notes what a durable batch has changed.
-func (f *lastingFile) recordBatch(b *Batch) {
+func (f *externalFile) recordBatch(b *Batch) {
 	for _, c := range b.changes {
 		if r := f.of(c.group); r != nil && c.blanks() {
-			*r = lastingReceipt{}
+			*r = externalRecord{}
 			f.unsaved = true
 		} else if c.promises {
-			f.record(lastingReceipt{group: c.group, last: c.last(), chain: b.chain}, b.after.verifies(c.group))
+			f.record(externalRecord{group: c.group, last: c.last(), chain: b.chain}, b.after.verifies(c.group))
 		}
 	}
 }
 
 // save makes the receipts durable. The log goes on without them if it fails, since they are on another disk than the data.
 // It returns the error only if they vouch.
-func (f *lastingFile) save() error {
-	if !f.unsaved || f.options.LastingPath == "" {
+func (f *externalFile) save() error {
+	if !f.unsaved || f.options.ExternalPath == "" {
 		return nil
 	}
 	err := f.overwrite()
 	if err != nil {
 		err = errors.Join(err, f.close())
 	}
-	if err != nil && f.options.LastingVouches {
-		return fmt.Errorf("write the lasting receipts in %s; check that disk: %w", f.options.LastingPath, err)
+	if err != nil && f.options.ExternalAttests {
+		return fmt.Errorf("write the lasting receipts in %s; check that disk: %w", f.options.ExternalPath, err)
 	}
 	if err != nil && !f.failing {
 		f.options.Logger.Warn("cannot write the lasting receipts; after a reboot this node may not notice an older copy of its data folder",
-			"path", f.options.LastingPath, "error", err)
+			"path", f.options.ExternalPath, "error", err)
 	}
 	f.failing = err != nil
 	f.unsaved = f.failing
 	return nil
 }
 
-func (f *lastingFile) overwrite() error {
+func (f *externalFile) overwrite() error {
 	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
 			return err
 		}
 	}
 	f.buffer = f.buffer[:0]
-	for _, r := range f.receipts {
-		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.voucher.last.index, r.voucher.last.term, r.voucher.digest)
+	for _, r := range f.records {
+		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.attestation.last.index, r.attestation.last.term, r.attestation.digest)
 	}
 	return f.file.write(f.buffer, 0, 0)
 }
 
-func (f *lastingFile) open() error {
-	fs := f.options.LastingFS
-	dir := fs.PathDir(f.options.LastingPath)
+func (f *externalFile) open() error {
+	fs := f.options.ExternalFS
+	dir := fs.PathDir(f.options.ExternalPath)
 	if err := folder.Make(fs, dir); err != nil {
 		return err
 	}
-	if err := f.file.open(fs, f.options.LastingPath); err != nil {
+	if err := f.file.open(fs, f.options.ExternalPath); err != nil {
 		return err
 	}
 	return folder.Sync(fs, dir)
 }
 
-func (f *lastingFile) close() error { return f.file.close() }
+func (f *externalFile) close() error { return f.file.close() }
 
-// checkLastingReceipts flags the groups that fall short of their receipts.
-func (l *Log) checkLastingReceipts() error {
+// checkExternalRecords flags the groups that fall short of their receipts.
+func (l *Log) checkExternalRecords() error {
 	for _, g := range l.groups {
-		if r := l.lasting.of(g.id); r != nil && !l.lasting.replayed[r.chain] && g.idAt(g.last()).before(r.last) {
+		if r := l.external.of(g.id); r != nil && !l.external.replayed[r.chain] && g.idAt(g.last()).before(r.last) {
 			l.rolledBack = true
 			g.rolledBack = true
 			g.verified = false
 		}
 		if !g.rolledBack {
 			// Whatever Open has found may be acknowledged from now on.
-			l.lasting.record(lastingReceipt{group: g.id, last: g.idAt(g.last()), chain: l.chain}, g.verified)
+			l.external.record(externalRecord{group: g.id, last: g.idAt(g.last()), chain: l.chain}, g.verified)
 		}
 	}
-	l.redeemVouchers()
-	return l.lasting.save()
+	l.checkAttestations()
+	return l.external.save()
 }

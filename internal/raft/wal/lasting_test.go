@@ -9,30 +9,30 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A lastingRig has a second disk, for the lasting receipts.
-type lastingRig struct {
+// A externalRig has a second disk, for the lasting receipts.
+type externalRig struct {
 	*rig
 	state *vfs.MemFS
 }
 
-func newLastingRig(t *testing.T) *lastingRig {
-	r := &lastingRig{rig: newRig(t), state: vfs.NewCrashableMem()}
-	r.settings.LastingPath = "state/receipts"
+func newExternalRig(t *testing.T) *externalRig {
+	r := &externalRig{rig: newRig(t), state: vfs.NewCrashableMem()}
+	r.settings.ExternalPath = "state/receipts"
 	r.rebootOn(r.disk)
 	r.grow(1, 3)
 	r.grow(2, 3)
 	return r
 }
 
-func (r *lastingRig) rebootOn(disk *vfs.MemFS) {
+func (r *externalRig) rebootOn(disk *vfs.MemFS) {
 	r.memory = vfs.NewMem()
 	r.state = r.state.CrashClone(vfs.CrashCloneCfg{})
-	r.settings.LastingFS = r.state
+	r.settings.ExternalFS = r.state
 	r.restore(disk.CrashClone(vfs.CrashCloneCfg{}))
 }
 
 func TestLastingReceiptsExposeAnOlderCopyAfterAReboot(t *testing.T) {
-	r := newLastingRig(t)
+	r := newExternalRig(t)
 	older := r.backup()
 	r.grow(1, 1)
 	sound := r.backup()
@@ -49,7 +49,7 @@ func TestLastingReceiptsExposeAnOlderCopyAfterAReboot(t *testing.T) {
 }
 
 func TestAReplicaThatIsCatchingUpKeepsItsLastingReceipt(t *testing.T) {
-	r := newLastingRig(t)
+	r := newExternalRig(t)
 	older := r.backup()
 	r.grow(1, 1)
 	r.rebootOn(vfs.NewCrashableMem())
@@ -59,16 +59,16 @@ func TestAReplicaThatIsCatchingUpKeepsItsLastingReceipt(t *testing.T) {
 }
 
 func TestStaleOrDamagedLastingReceiptsAccuseNoSoundLog(t *testing.T) {
-	r := newLastingRig(t)
+	r := newExternalRig(t)
 	r.Group(1).Append([]*raftpb.Entry{testEntry(4, 3, 10)})
 	r.commit()
 	stale := r.state.CrashClone(vfs.CrashCloneCfg{})
 	r.Group(1).Append([]*raftpb.Entry{testEntry(4, 2, 10)}) // A new leader may have an earlier term there.
 	r.grow(2, 40)
-	for offset := range int64(2 * lastingReceiptBytes) {
+	for offset := range int64(2 * externalRecordBytes) {
 		r.state = stale.CrashClone(vfs.CrashCloneCfg{})
-		r.flip(r.state, r.settings.LastingPath, offset)
-		r.settings.LastingFS = r.state
+		r.flip(r.state, r.settings.ExternalPath, offset)
+		r.settings.ExternalFS = r.state
 		r.memory = vfs.NewMem()
 		r.restart()
 		require.False(t, r.RolledBack(), "with byte %d flipped", offset)
@@ -76,7 +76,7 @@ func TestStaleOrDamagedLastingReceiptsAccuseNoSoundLog(t *testing.T) {
 }
 
 func TestGroupsThatHaveEndedLeaveNoLastingReceipts(t *testing.T) {
-	r := newLastingRig(t)
+	r := newExternalRig(t)
 	for id := uint64(3); id < 20; id++ {
 		r.grow(id, 1)
 		r.Group(id).Blank()
@@ -84,13 +84,13 @@ func TestGroupsThatHaveEndedLeaveNoLastingReceipts(t *testing.T) {
 	}
 	r.rebootOn(r.disk)
 	require.False(t, r.RolledBack())
-	require.Len(t, r.lasting.receipts, 3)
+	require.Len(t, r.external.records, 3)
 }
 
 func TestTheLogGoesOnWhileItsLastingReceiptsCannotBeWritten(t *testing.T) {
-	r := newLastingRig(t)
+	r := newExternalRig(t)
 	fault := failing(errorfs.OpFileWriteAt)
-	r.settings.LastingFS = hooked(r.state, &fault)
+	r.settings.ExternalFS = hooked(r.state, &fault)
 	r.restart()
 	older := r.backup()
 	r.grow(1, 1)
@@ -101,7 +101,7 @@ func TestTheLogGoesOnWhileItsLastingReceiptsCannotBeWritten(t *testing.T) {
 }
 
 func TestAFloorLastsAsLongAsTheMarkMatches(t *testing.T) {
-	r := newLastingRig(t)
+	r := newExternalRig(t)
 	r.rebootOn(vfs.NewCrashableMem())
 	floor := Floor{Index: 3, Term: 1, Known: true}
 	r.Group(1).SetFloor(floor)
@@ -134,9 +134,9 @@ func TestAMarkThatEndsAfterItsFirstSumStillVerifies(t *testing.T) {
 }
 
 func BenchmarkBatch(b *testing.B) {
-	for name, lasting := range map[string]string{"receipt": "", "lasting-receipts": b.TempDir() + "/receipts"} {
+	for name, external := range map[string]string{"receipt": "", "lasting-receipts": b.TempDir() + "/receipts"} {
 		b.Run(name, func(b *testing.B) {
-			l, err := Open(Options{FS: vfs.Default, Dir: b.TempDir(), MarkFS: vfs.NewMem(), MarkPath: "mark", LastingFS: vfs.Default, LastingPath: lasting})
+			l, err := Open(Options{FS: vfs.Default, Dir: b.TempDir(), MarkFS: vfs.NewMem(), MarkPath: "mark", ExternalFS: vfs.Default, ExternalPath: external})
 			require.NoError(b, err)
 			defer l.Close()
 			r := rig{Log: l, t: b}

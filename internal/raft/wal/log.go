@@ -5,7 +5,7 @@
 //  2. Lane.Submit queues everything that one loop's groups have staged, as a Part.
 //  3. Log.Take gathers the queued parts into a Batch. Batch.Write makes it durable, and updates the high-water mark (see mark.go).
 //  4. Lane.Finish makes a part visible to its groups' readers.
-//  5. Log.WriteReceipts records that batches have been durable (see receipt.go and lasting.go). The next
+//  5. Log.WriteCommitRecords records that batches have been durable (see receipt.go and lasting.go). The next
 //     batch need not wait for that.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. A Lane and its groups belong to one goroutine,
@@ -48,12 +48,12 @@ type Options struct {
 	// restored together with Dir.
 	MarkFS   vfs.FS
 	MarkPath string
-	// LastingFS and LastingPath, if set, place the lasting receipts, which outlive a reboot and
+	// ExternalFS and ExternalPath, if set, place the lasting receipts, which outlive a reboot and
 	// should not be restored together with Dir either.
-	LastingFS   vfs.FS
-	LastingPath string
-	// LastingVouches declares that the lasting receipts are never set back; see voucher.go.
-	LastingVouches bool
+	ExternalFS   vfs.FS
+	ExternalPath string
+	// ExternalAttests declares that the lasting receipts are never set back; see voucher.go.
+	ExternalAttests bool
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool
@@ -106,9 +106,9 @@ type Log struct {
 	newest syncedFile
 	buffer []byte
 
-	// These belong to WriteReceipts.
-	receipt receiptFile
-	lasting lastingFile
+	// These belong to WriteCommitRecords.
+	commitRecord commitRecordFile
+	external     externalFile
 }
 
 // Damaged reports whether Open set a damaged log aside and started blank.
@@ -154,12 +154,12 @@ func (l *Log) Groups() (ids []uint64) {
 	return ids
 }
 
-// RecordDoubts changes the recovery state of each group that is RolledBack. It must be called before any lane is used.
+// RecordRollbacks changes the recovery state of each group that is RolledBack. It must be called before any lane is used.
 // The first batch stores the new states, also of groups that no lane has asked for, and the log shows the rollback until then.
-func (l *Log) RecordDoubts(doubt func(Recovery) Recovery) {
+func (l *Log) RecordRollbacks(update func(Recovery) Recovery) {
 	for _, g := range l.groups {
 		if g.rolledBack {
-			g.staged.recovery = doubt(g.staged.recovery)
+			g.staged.recovery = update(g.staged.recovery)
 			g.stored.recovery = g.staged.recovery
 		}
 	}
@@ -227,7 +227,7 @@ func (l *Log) Close() error {
 	if b := l.outstanding; b != nil {
 		open = slices.Concat(open, b.dropped, []*segment{b.segment})
 	}
-	err := errors.Join(l.mark.close(), l.newest.close(), l.receipt.close(), l.lasting.close())
+	err := errors.Join(l.mark.close(), l.newest.close(), l.commitRecord.close(), l.external.close())
 	for _, s := range open {
 		err = errors.Join(err, s.close())
 	}

@@ -41,18 +41,18 @@ func open(o Options) (*Log, error) {
 	if err := folder.Make(o.FS, o.Dir); err != nil {
 		return nil, err
 	}
-	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, receipt: receiptFile{options: o}, lasting: lastingFile{options: o}}
-	l.lasting.read()
+	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, commitRecord: commitRecordFile{options: o}, external: externalFile{options: o}}
+	l.external.read()
 	r := replay{Log: l}
 	err := r.run()
 	if err == nil {
 		err = l.checkMark(r.last.previous)
 	}
 	if err == nil {
-		err = l.checkReceipt()
+		err = l.checkCommitRecord()
 	}
 	if err == nil {
-		err = l.checkLastingReceipts()
+		err = l.checkExternalRecords()
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -228,8 +228,8 @@ func (r *replay) addSegment(number uint64) error {
 		}
 		r.last = next
 		r.chain = next.chain
-		r.lasting.onReplay(next.previous)
-		r.lasting.onReplay(next.chain)
+		r.external.onReplay(next.previous)
+		r.external.onReplay(next.chain)
 		r.end = s.start + int64(next.end())
 	}
 	return nil
@@ -244,7 +244,7 @@ func (r *replay) applyChanges(body []byte, position int64) (ok bool) {
 		}
 		g := r.group(c.group)
 		g.apply(&c)
-		r.lasting.onReplayed(g)
+		r.external.onReplayed(g)
 		body = body[size:]
 		position = position + int64(size)
 	}

@@ -30,66 +30,68 @@ import (
 //
 //	receipt  segment:8 offset:8 sum:8
 const (
-	receiptName  = "receipt"
-	receiptBytes = 24
+	commitRecordName  = "receipt"
+	commitRecordBytes = 24
 )
 
 // A receipt says where a batch ends.
-type receipt struct{ segment, offset uint64 }
+type commitRecord struct{ segment, offset uint64 }
 
-func receiptAt(s *segment, position int64) receipt {
-	return receipt{segment: s.number, offset: uint64(position - s.start)}
+func commitRecordAt(s *segment, position int64) commitRecord {
+	return commitRecord{segment: s.number, offset: uint64(position - s.start)}
 }
 
-func (r receipt) before(other receipt) bool {
+func (r commitRecord) before(other commitRecord) bool {
 	return cmp.Or(cmp.Compare(r.segment, other.segment), cmp.Compare(r.offset, other.offset)) < 0
 }
 
-func (r receipt) encode() []byte {
+func (r commitRecord) encode() []byte {
 	return appendWords(nil, r.segment, r.offset, hashWords(r.segment, r.offset))
 }
 
-func decodeReceipt(data []byte) (r receipt, valid bool) {
+func decodeCommitRecord(data []byte) (r commitRecord, valid bool) {
 	words := wordReader{rest: data}
 	segment := words.word()
 	offset := words.word()
-	if len(data) < receiptBytes || words.word() != hashWords(segment, offset) {
-		return receipt{}, false
+	if len(data) < commitRecordBytes || words.word() != hashWords(segment, offset) {
+		return commitRecord{}, false
 	}
-	return receipt{segment, offset}, true
+	return commitRecord{segment, offset}, true
 }
 
-// WriteReceipts makes durable the receipts of the batches that were written since its last call, given in their order. It may
+// WriteCommitRecords makes durable the receipts of the batches that were written since its last call, given in their order. It may
 // run beside a Batch.Write but not beside itself, and can be called again after an error.
-func (l *Log) WriteReceipts(batches []*Batch) error {
+func (l *Log) WriteCommitRecords(batches []*Batch) error {
 	last := batches[len(batches)-1]
-	if err := l.receipt.write(receiptAt(last.segment, last.end)); err != nil {
+	if err := l.commitRecord.write(commitRecordAt(last.segment, last.end)); err != nil {
 		return l.cannotWrite(err)
 	}
 	for _, b := range batches {
-		l.lasting.recordBatch(b)
-		l.lasting.recordVouchers(b)
+		l.external.recordBatch(b)
+		l.external.recordAttestations(b)
 	}
-	return l.lasting.save()
+	return l.external.save()
 }
 
-type receiptFile struct {
+type commitRecordFile struct {
 	options Options
 	file    syncedFile
 	// valid says that Open found a receipt in the file.
 	valid bool
 }
 
-func (f *receiptFile) path() string { return f.options.FS.PathJoin(f.options.Dir, receiptName) }
+func (f *commitRecordFile) path() string {
+	return f.options.FS.PathJoin(f.options.Dir, commitRecordName)
+}
 
 // read returns a zero receipt if the file is missing or damaged.
-func (f *receiptFile) read() (r receipt, err error) {
+func (f *commitRecordFile) read() (r commitRecord, err error) {
 	file, err := f.options.FS.Open(f.path())
 	if err == nil {
 		defer file.Close()
 		var data []byte
 		data, err = readWhole(file, nil)
-		r, f.valid = decodeReceipt(data)
+		r, f.valid = decodeCommitRecord(data)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) && !f.options.OnlyCopy {
 		return r, nil
@@ -98,7 +100,7 @@ func (f *receiptFile) read() (r receipt, err error) {
 }
 
 // write durably replaces the receipt.
-func (f *receiptFile) write(r receipt) error {
+func (f *commitRecordFile) write(r commitRecord) error {
 	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
 			return err
@@ -108,7 +110,7 @@ func (f *receiptFile) write(r receipt) error {
 }
 
 // open replaces a file that is not valid, since it may lie on a bad sector.
-func (f *receiptFile) open() error {
+func (f *commitRecordFile) open() error {
 	if !f.valid {
 		if err := f.options.FS.Remove(f.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -123,20 +125,20 @@ func (f *receiptFile) open() error {
 	return nil
 }
 
-// checkReceipt compares the receipt with the end of the log, for the groups that the mark has not verified.
+// checkCommitRecord compares the receipt with the end of the log, for the groups that the mark has not verified.
 // Whatever speaks against the log stays until the first batch, in which the caller records it.
-func (l *Log) checkReceipt() error {
-	stored, err := l.receipt.read()
+func (l *Log) checkCommitRecord() error {
+	stored, err := l.commitRecord.read()
 	if err != nil {
 		return err
 	}
 	blank := len(l.segments) == 0
-	var end receipt
+	var end commitRecord
 	if !blank {
-		end = receiptAt(l.segments[len(l.segments)-1], l.end)
+		end = commitRecordAt(l.segments[len(l.segments)-1], l.end)
 	}
 	// Only damage takes a receipt away, and it may have taken the end of the log too.
-	missing := !l.receipt.valid && !blank
+	missing := !l.commitRecord.valid && !blank
 	if missing || end.before(stored) {
 		l.rolledBack = true
 		for _, g := range l.groups {
@@ -146,7 +148,7 @@ func (l *Log) checkReceipt() error {
 		return nil
 	}
 	// Whatever Open has found may be acknowledged from now on.
-	return l.receipt.write(end)
+	return l.commitRecord.write(end)
 }
 
-func (f *receiptFile) close() error { return f.file.close() }
+func (f *commitRecordFile) close() error { return f.file.close() }

@@ -18,8 +18,8 @@ type rig struct {
 	t            testing.TB
 	disk, memory *vfs.MemFS
 	settings     Options
-	// unreceipted has the batches that are finished and have no receipts yet.
-	unreceipted []*Batch
+	// unrecorded has the batches that are finished and have no receipts yet.
+	unrecorded []*Batch
 	// onDisk and onMemory, if set, see each file operation first and may fail it.
 	onDisk, onMemory errorfs.InjectorFunc
 }
@@ -58,7 +58,7 @@ func (r *rig) tryRestart() error {
 	l, err := Open(r.settings)
 	if err == nil {
 		r.Log = l
-		r.unreceipted = nil
+		r.unrecorded = nil
 	}
 	return err
 }
@@ -108,13 +108,13 @@ func (r *rig) Finish(b *Batch) {
 	for _, p := range b.Parts {
 		r.lanes[p.Lane].Finish(p)
 	}
-	r.unreceipted = append(r.unreceipted, b)
+	r.unrecorded = append(r.unrecorded, b)
 }
 
-func (r *rig) writeReceipts() error {
-	err := r.WriteReceipts(r.unreceipted)
+func (r *rig) writeCommitRecords() error {
+	err := r.WriteCommitRecords(r.unrecorded)
 	if err == nil {
-		r.unreceipted = nil
+		r.unrecorded = nil
 	}
 	return err
 }
@@ -127,7 +127,7 @@ func (r *rig) write(b *Batch) error {
 		}
 		r.Finish(b)
 	}
-	return r.writeReceipts()
+	return r.writeCommitRecords()
 }
 
 // grow commits a batch of one 1000-byte entry to a group, count times.

@@ -6,7 +6,7 @@ import "slices"
 //
 // The problem: after a reboot, a replica cannot tell its disk from an older copy, and so waits for both of its peers.
 //
-// The invariant: if Options.LastingVouches is set, a voucher in the lasting file covers all that its group has promised.
+// The invariant: if Options.ExternalAttests is set, a voucher in the lasting file covers all that its group has promised.
 //
 // The steps:
 //
@@ -17,54 +17,56 @@ import "slices"
 //     its leader would not know that it has other entries.
 //
 // This holds only as long as the file itself is never set back, which no program on the machine can know.
-type voucher struct {
+type attestation struct {
 	last   entryID
 	digest uint64
 }
 
-func newVoucher(group uint64, last entryID, hard hardState, recovery Recovery) voucher {
-	return voucher{last, hashWords(append([]uint64{group, last.index, last.term, hard.term, hard.vote}, recovery[:]...)...)}
+func newAttestation(group uint64, last entryID, hard hardState, recovery Recovery) attestation {
+	return attestation{last, hashWords(append([]uint64{group, last.index, last.term, hard.term, hard.vote}, recovery[:]...)...)}
 }
 
-func (g *Group) voucher() voucher { return newVoucher(g.id, g.idAt(g.last()), g.hard, g.recovery) }
+func (g *Group) attestation() attestation {
+	return newAttestation(g.id, g.idAt(g.last()), g.hard, g.recovery)
+}
 
 // onReplayed is called after each change that Open replays. The log may be some batches ahead of the file.
-func (f *lastingFile) onReplayed(g *Group) {
-	if r := f.of(g.id); f.options.LastingVouches && r != nil && r.voucher.last.index == g.last() && r.voucher == g.voucher() {
+func (f *externalFile) onReplayed(g *Group) {
+	if r := f.of(g.id); f.options.ExternalAttests && r != nil && r.attestation.last.index == g.last() && r.attestation == g.attestation() {
 		r.reached = true
 	}
 }
 
-// recordVouchers follows recordBatch.
-func (f *lastingFile) recordVouchers(b *Batch) {
-	if !f.options.LastingVouches {
+// recordAttestations follows recordBatch.
+func (f *externalFile) recordAttestations(b *Batch) {
+	if !f.options.ExternalAttests {
 		return
 	}
 	for _, c := range b.changes {
 		if r := f.of(c.group); r != nil {
-			r.earned = newVoucher(c.group, c.last(), c.hard, c.recovery)
+			r.candidate = newAttestation(c.group, c.last(), c.hard, c.recovery)
 		}
 	}
-	for i, r := range f.receipts {
-		f.issue(&f.receipts[i], b.after.verifies(r.group))
+	for i, r := range f.records {
+		f.issue(&f.records[i], b.after.verifies(r.group))
 	}
 }
 
 // issue brings a receipt's voucher up to date, or withdraws it.
-func (f *lastingFile) issue(r *lastingReceipt, verified bool) {
-	var next voucher
-	if verified && f.options.LastingVouches {
-		next = r.earned
+func (f *externalFile) issue(r *externalRecord, verified bool) {
+	var next attestation
+	if verified && f.options.ExternalAttests {
+		next = r.candidate
 	}
-	f.unsaved = f.unsaved || next != r.voucher
-	r.voucher = next
+	f.unsaved = f.unsaved || next != r.attestation
+	r.attestation = next
 }
 
-// redeemVouchers verifies the groups that match their vouchers, and withdraws all others.
-func (l *Log) redeemVouchers() {
-	f := &l.lasting
-	for i := range f.receipts {
-		r := &f.receipts[i]
+// checkAttestations verifies the groups that match their vouchers, and withdraws all others.
+func (l *Log) checkAttestations() {
+	f := &l.external
+	for i := range f.records {
+		r := &f.records[i]
 		at := slices.IndexFunc(l.groups, func(g *Group) bool { return g.id == r.group })
 		if at < 0 || r.isFree() {
 			f.issue(r, false)
@@ -72,7 +74,7 @@ func (l *Log) redeemVouchers() {
 		}
 		g := l.groups[at]
 		g.verified = g.verified || r.reached && !g.rolledBack
-		r.earned = g.voucher()
+		r.candidate = g.attestation()
 		f.issue(r, g.verified)
 	}
 }

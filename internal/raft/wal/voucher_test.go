@@ -9,10 +9,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// newVouchingRig has verified group 1, and not group 2.
-func newVouchingRig(t *testing.T) *lastingRig {
-	r := newLastingRig(t)
-	r.settings.LastingVouches = true
+// newAttestingRig has verified group 1, and not group 2.
+func newAttestingRig(t *testing.T) *externalRig {
+	r := newExternalRig(t)
+	r.settings.ExternalAttests = true
 	r.rebootOn(r.disk)
 	r.Group(1).SetVerified(true)
 	r.commit()
@@ -20,7 +20,7 @@ func newVouchingRig(t *testing.T) *lastingRig {
 }
 
 func TestAVoucherKeepsAGroupVerifiedThroughReboots(t *testing.T) {
-	r := newVouchingRig(t)
+	r := newAttestingRig(t)
 	for range 3 {
 		r.rebootOn(r.disk)
 		require.True(t, r.Group(1).Verified())
@@ -32,7 +32,7 @@ func TestAVoucherKeepsAGroupVerifiedThroughReboots(t *testing.T) {
 }
 
 func TestAVoucherCoversALogThatIsAheadOfIt(t *testing.T) {
-	r := newVouchingRig(t)
+	r := newAttestingRig(t)
 	r.Group(1).SetHardState(9, 2, 0)
 	require.NoError(t, r.Take().Write())
 	r.rebootOn(r.disk)
@@ -41,7 +41,7 @@ func TestAVoucherCoversALogThatIsAheadOfIt(t *testing.T) {
 }
 
 func TestAVoucherOutlastsTheSegmentsOfItsGroup(t *testing.T) {
-	r := newVouchingRig(t)
+	r := newAttestingRig(t)
 	r.Group(1).Release(3)
 	first := r.segments[0]
 	for r.segments[0] == first {
@@ -61,7 +61,7 @@ func TestAVoucherCoversNoCopyFromBeforeAnyPromise(t *testing.T) {
 		"a fence":          func(g *Group) { g.SetRecovery(Recovery{1}) },
 		"a doubt":          func(g *Group) { g.SetVerified(false) },
 	} {
-		r := newVouchingRig(t)
+		r := newAttestingRig(t)
 		r.Group(1).SetHardState(4, 0, 0)
 		r.Group(1).Append([]*raftpb.Entry{testEntry(4, 3, 10)})
 		r.commit()
@@ -76,16 +76,16 @@ func TestAVoucherCoversNoCopyFromBeforeAnyPromise(t *testing.T) {
 }
 
 func TestARunWithoutVouchersOrOnAnotherDiskWithdrawsThem(t *testing.T) {
-	for name, detour := range map[string]func(*lastingRig){
-		"without vouchers": func(r *lastingRig) {
-			r.settings.LastingVouches = false
+	for name, detour := range map[string]func(*externalRig){
+		"without vouchers": func(r *externalRig) {
+			r.settings.ExternalAttests = false
 			r.rebootOn(r.disk)
 			require.False(t, r.Group(1).Verified())
-			r.settings.LastingVouches = true
+			r.settings.ExternalAttests = true
 		},
-		"an empty disk": func(r *lastingRig) { r.rebootOn(vfs.NewCrashableMem()) },
+		"an empty disk": func(r *externalRig) { r.rebootOn(vfs.NewCrashableMem()) },
 	} {
-		r := newVouchingRig(t)
+		r := newAttestingRig(t)
 		sound := r.backup()
 		detour(r)
 		r.rebootOn(sound)
@@ -94,24 +94,24 @@ func TestARunWithoutVouchersOrOnAnotherDiskWithdrawsThem(t *testing.T) {
 }
 
 func TestADamagedVoucherCoversNoOlderCopy(t *testing.T) {
-	r := newVouchingRig(t)
+	r := newAttestingRig(t)
 	older := r.backup()
 	r.grow(1, 1)
 	state := r.state.CrashClone(vfs.CrashCloneCfg{})
-	for offset := range int64(lastingReceiptBytes) {
+	for offset := range int64(externalRecordBytes) {
 		r.state = state.CrashClone(vfs.CrashCloneCfg{})
-		r.flip(r.state, r.settings.LastingPath, offset)
+		r.flip(r.state, r.settings.ExternalPath, offset)
 		r.rebootOn(older)
 		require.False(t, r.Group(1).Verified(), "with byte %d flipped", offset)
 	}
 }
 
 func TestNoBatchCountsUntilItsVoucherIsWritten(t *testing.T) {
-	r := newVouchingRig(t)
+	r := newAttestingRig(t)
 	fault := failing(errorfs.OpFileWriteAt)
 	broken := fault
 	fault = nil
-	r.settings.LastingFS = hooked(r.state, &fault)
+	r.settings.ExternalFS = hooked(r.state, &fault)
 	r.restart()
 	older := r.backup()
 	r.Group(1).SetHardState(9, 2, 0)
@@ -119,9 +119,9 @@ func TestNoBatchCountsUntilItsVoucherIsWritten(t *testing.T) {
 	require.NoError(t, batch.Write())
 	r.Finish(batch)
 	fault = broken
-	require.ErrorContains(t, r.writeReceipts(), "lasting receipts")
+	require.ErrorContains(t, r.writeCommitRecords(), "lasting receipts")
 	fault = nil
-	require.NoError(t, r.writeReceipts())
+	require.NoError(t, r.writeCommitRecords())
 	r.rebootOn(older)
 	require.False(t, r.Group(1).Verified())
 }

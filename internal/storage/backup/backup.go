@@ -118,8 +118,8 @@ func (f Folder) OpenPart(slots keys.Range) (*Reader, error) {
 
 // A Backup is a full backup that is known to have all its files, or a point.
 type Backup struct {
-	// Doubt is set by Choose if the backup may be of another cluster than was meant. No cluster is then founded from it.
-	Doubt error
+	// Ambiguity is set by Choose if the backup may be of another cluster than was meant. No cluster is then founded from it.
+	Ambiguity error
 
 	Folder
 	Times

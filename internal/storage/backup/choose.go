@@ -182,7 +182,7 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 		if err != nil {
 			return nil, refuseOlder(err, all)
 		}
-		b.Doubt = checkSuccessive(dated[i:])
+		b.Ambiguity = checkSuccessive(dated[i:])
 	}
 	last := lastOfEachCluster(all)
 	for _, l := range all {

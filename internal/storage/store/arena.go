@@ -38,8 +38,8 @@ const (
 	// the row's arrival, its seat in its table's order, the class of its lifespan, and flags.
 	headerBytes = 4 + 4 + 4 + 4 + 4 + 4 + 1 + 1
 	bornAt      = 16
-	seatAt      = bornAt + 4
-	lifespanAt  = seatAt + 4
+	pageSlotAt  = bornAt + 4
+	lifespanAt  = pageSlotAt + 4
 	flagsAt     = headerBytes - 1
 
 	tombstone = 1 << 0

@@ -14,7 +14,7 @@ import (
 const (
 	meta = 1 + iota
 	starts
-	mailboxes
+	correlationBuffers
 	messages
 	journals
 )
@@ -70,8 +70,8 @@ func (s *shipments) reside(n int) {
 	s.Get(s.byHash(starts, n))
 	s.Insert(s.byHash(starts, n), s.value(nil, 56))
 	s.Insert(s.byAge(journals, n), s.value(nil, 550))
-	s.Get(s.byHash(mailboxes, n))
-	s.Insert(s.byHash(mailboxes, n), s.value(nil, 40))
+	s.Get(s.byHash(correlationBuffers, n))
+	s.Insert(s.byHash(correlationBuffers, n), s.value(nil, 40))
 	s.Insert(s.byPort(n), s.value(nil, 8))
 }
 
@@ -86,7 +86,7 @@ func (s *shipments) step(n int) {
 		return
 	}
 	s.Delete(s.byAge(jobs, n))
-	s.Put(s.byHash(mailboxes, n), s.value(s.Get(s.byHash(mailboxes, n)), 70))
+	s.Put(s.byHash(correlationBuffers, n), s.value(s.Get(s.byHash(correlationBuffers, n)), 70))
 	s.Insert(s.byAge(messages, n), s.value(nil, 250))
 	s.Delete(s.byPort(n))
 	s.Insert(s.byAge(timers, n), nil)
@@ -104,7 +104,7 @@ func (s *shipments) step(n int) {
 		return
 	}
 	s.Delete(s.byHash(starts, n))
-	s.Delete(s.byHash(mailboxes, n))
+	s.Delete(s.byHash(correlationBuffers, n))
 	s.Delete(s.byAge(messages, n))
 	s.Delete(s.byAge(journals, n))
 }

@@ -19,23 +19,23 @@ import (
 //  1. Checkpoint.Write sets aside the rows that are young for their table; see lifespans.go.
 //  2. It writes them unsorted into files of their own, which replace those of the checkpoint before.
 //  3. Store.Carry copies those that have not been written since into the active layer.
-type carriage struct {
+type retainedRows struct {
 	rows []entry
 	// room is how many more bytes may be carried.
 	room int
 }
 
-// carriageSpan has the pieces of the write set, and the position. Each checkpoint replaces all of it.
-var carriageSpan = pebble.KeyRange{Start: []byte{lastTable, 0xFF}, End: []byte{lastTable + 1, 0}}
+// retainedSpan has the pieces of the write set, and the position. Each checkpoint replaces all of it.
+var retainedSpan = pebble.KeyRange{Start: []byte{lastTable, 0xFF}, End: []byte{lastTable + 1, 0}}
 
 const (
 	pieceBytes = 64 << 10
-	// rowsPerCarry take about a tenth of a millisecond.
-	rowsPerCarry = 512
+	// rowsPerRetain take about a tenth of a millisecond.
+	rowsPerRetain = 512
 )
 
 // sort returns those of a table's rows and tombstones that are to be written to it, by key. It takes the rest that matter.
-func (k *carriage) sort(t *table, pace func()) []entry {
+func (k *retainedRows) sort(t *table, pace func()) []entry {
 	youth := t.youth()
 	return t.sorted(func(id rowID, c cell) bool {
 		if c.value() == nil {
@@ -50,7 +50,7 @@ func (k *carriage) sort(t *table, pace func()) []entry {
 	}, pace)
 }
 
-func (k *carriage) write(parts *ingestWriter, from *layer) {
+func (k *retainedRows) write(parts *ingestWriter, from *layer) {
 	var piece []byte
 	number := uint32(0)
 	for i, c := range from.arena.cells(k.rows, true) {
@@ -60,16 +60,16 @@ func (k *carriage) write(parts *ingestWriter, from *layer) {
 		}
 		piece = appendWrite(piece, action, c.key(), 0, c.value())
 		if len(piece) >= pieceBytes || i == len(k.rows)-1 {
-			parts.add(binary.BigEndian.AppendUint32(carriageSpan.Start[:2:2], number), piece)
+			parts.add(binary.BigEndian.AppendUint32(retainedSpan.Start[:2:2], number), piece)
 			piece = piece[:0]
 			number++
 		}
 	}
 }
 
-// loadCarriage puts the rows that the last checkpoint carried into the active layer.
-func (s *Store) loadCarriage() error {
-	it, err := s.disk.db.NewIter(&pebble.IterOptions{LowerBound: carriageSpan.Start, UpperBound: positionKey})
+// loadRetainedRows puts the rows that the last checkpoint carried into the active layer.
+func (s *Store) loadRetainedRows() error {
+	it, err := s.disk.db.NewIter(&pebble.IterOptions{LowerBound: retainedSpan.Start, UpperBound: positionKey})
 	if err != nil {
 		return err
 	}
@@ -89,14 +89,14 @@ func (s *Store) loadCarriage() error {
 	return s.disk.fail(errors.Join(err, it.Close()))
 }
 
-// Carry does a small part of what Finish has to do for a checkpoint that has been written, and reports whether more is left.
-func (s *Store) Carry(c *Checkpoint) (more bool) {
+// Retain does a small part of what Finish has to do for a checkpoint that has been written, and reports whether more is left.
+func (s *Store) Retain(c *Checkpoint) (more bool) {
 	if c.rows == nil {
 		return false
 	}
-	rows := c.carriage.rows[:min(rowsPerCarry, len(c.carriage.rows))]
-	c.carriage.rows = c.carriage.rows[len(rows):]
-	var hashes [rowsPerCarry]uint32
+	rows := c.retainedRows.rows[:min(rowsPerRetain, len(c.retainedRows.rows))]
+	c.retainedRows.rows = c.retainedRows.rows[len(rows):]
+	var hashes [rowsPerRetain]uint32
 	for i, old := range c.rows.arena.cells(rows, false) {
 		hashes[i] = hashKey(old.key())
 		s.active.fetchSlot(old.key()[0], hashes[i])
@@ -107,13 +107,13 @@ func (s *Store) Carry(c *Checkpoint) (more bool) {
 				c.rows.arena.fetch(rows[next].row, len(old.key())+len(old.value()))
 			}
 		}
-		s.carry(c.rows.arena.cell(rows[i].row), hashes[i])
+		s.retain(c.rows.arena.cell(rows[i].row), hashes[i])
 	}
-	return len(c.carriage.rows) > 0
+	return len(c.retainedRows.rows) > 0
 }
 
-// carry copies a row of the frozen layer. If the active one has a later state of it, that only inherits its history.
-func (s *Store) carry(old cell, hash uint32) {
+// retain copies a row of the frozen layer. If the active one has a later state of it, that only inherits its history.
+func (s *Store) retain(old cell, hash uint32) {
 	var p place
 	s.beginWrite(&p, old.key(), hash)
 	t := p.table

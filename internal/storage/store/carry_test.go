@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// carrying returns a store that has taken some checkpoints amid shipments, each of which lives for two thirds of a period.
-func carrying(t *testing.T, fs vfs.FS) *shipments {
+// retaining returns a store that has taken some checkpoints amid shipments, each of which lives for two thirds of a period.
+func retaining(t *testing.T, fs vfs.FS) *shipments {
 	s := &shipments{Store: open(t, fs), gap: 1000, random: rand.NewChaCha8([32]byte{})}
 	for n := range 12_000 {
 		s.step(residents + n)
@@ -33,7 +33,7 @@ func (s *Store) rowsOnDisk(t *testing.T, table byte) (sizes map[int]int) {
 }
 
 func TestJournalsReachTheirTableOnlyOnceTheyHaveEnded(t *testing.T) {
-	s := carrying(t, vfs.NewMem())
+	s := retaining(t, vfs.NewMem())
 	sizes := s.rowsOnDisk(t, journals)
 	require.Len(t, sizes, 1)
 	require.Greater(t, sizes[950], 9000)
@@ -43,7 +43,7 @@ func TestJournalsReachTheirTableOnlyOnceTheyHaveEnded(t *testing.T) {
 
 func TestCarriedRowsSurviveALossOfPower(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	s := carrying(t, fs)
+	s := retaining(t, fs)
 	want, err := s.Digest()()
 	require.NoError(t, err)
 	got, err := open(t, fs.CrashClone(vfs.CrashCloneCfg{})).Digest()()
@@ -57,7 +57,7 @@ func TestWhatIsOnTheDiskDoesNotDependOnTheSeedOfTheHash(t *testing.T) {
 	var sum maphash.Hash
 	written := func() uint64 {
 		hashSeed = maphash.MakeSeed()
-		it, err := carrying(t, vfs.NewMem()).disk.db.NewIter(nil)
+		it, err := retaining(t, vfs.NewMem()).disk.db.NewIter(nil)
 		require.NoError(t, err)
 		defer it.Close()
 		sum.Reset()
@@ -71,7 +71,7 @@ func TestWhatIsOnTheDiskDoesNotDependOnTheSeedOfTheHash(t *testing.T) {
 }
 
 func TestNothingIsCarriedOnceTheWritesStop(t *testing.T) {
-	s := carrying(t, vfs.NewMem())
+	s := retaining(t, vfs.NewMem())
 	require.NotZero(t, s.DirtyBytes())
 	checkpoint(t, s.Store)
 	require.Zero(t, s.DirtyBytes())
@@ -81,7 +81,7 @@ func TestNothingIsCarriedOnceTheWritesStop(t *testing.T) {
 
 func TestAForkCarriesNothing(t *testing.T) {
 	fs := vfs.NewMem()
-	s := carrying(t, fs)
+	s := retaining(t, fs)
 	for n := range 1000 {
 		s.step(residents + 12_000 + n)
 	}

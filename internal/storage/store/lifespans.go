@@ -11,11 +11,11 @@ import (
 type lifespans [256]int32
 
 const (
-	// Carrying a row over a checkpoint costs about one part in carryAdvantage of writing it to its table in vain.
-	carryAdvantage = 4
-	// maxCarriedPeriods is the most periods between checkpoints that a row is carried for. So nothing
+	// Carrying a row over a checkpoint costs about one part in retainAdvantage of writing it to its table in vain.
+	retainAdvantage = 4
+	// maxRetainedPeriods is the most periods between checkpoints that a row is carried for. So nothing
 	// is carried once the writes stop.
-	maxCarriedPeriods = 2
+	maxRetainedPeriods = 2
 )
 
 func lifespanClass(writes uint32) byte {
@@ -58,10 +58,10 @@ func (t *table) youth() uint32 {
 	for _, count := range &t.lifespans {
 		rows += uint64(count)
 	}
-	limit := min(maxCarriedPeriods*uint64(t.layer.now-t.layer.began), math.MaxInt32)
+	limit := min(maxRetainedPeriods*uint64(t.layer.now-t.layer.began), math.MaxInt32)
 	var best, bestGain, saved uint64
 	for class := 1; shortestOf(class+1) <= limit; class++ {
-		saved += carryAdvantage * uint64(t.lifespans[class]) * shortestOf(class)
+		saved += retainAdvantage * uint64(t.lifespans[class]) * shortestOf(class)
 		if age := shortestOf(class + 1); saved > bestGain+age*rows {
 			best = age
 			bestGain = saved - age*rows

@@ -126,8 +126,8 @@ func (o *order) remove(c cell) {
 		c[flagsAt] &^= unlisted
 		return
 	}
-	p := o.pages[c.seat()/pageRows]
-	p.remove(byte(c.seat() % pageRows))
+	p := o.pages[c.pageSlot()/pageRows]
+	p.remove(byte(c.pageSlot() % pageRows))
 	if p.rows == 0 {
 		at := o.pageFor(c.key())
 		o.sorted = slices.Delete(o.sorted, at, at+1)

@@ -14,10 +14,10 @@ const pageRows = 64
 // Few of its lines are in the processor's cache when it is used, so it is built to touch few. An entry keeps its
 // seat until the page is split, and its row's cell says which that is. Only the short list of seats is kept sorted.
 type page struct {
-	// seats has the seats of the rows, by key. A row's place in it is its rank.
-	seats [pageRows]byte
-	rows  int
-	taken uint64
+	// pageSlots has the seats of the rows, by key. A row's place in it is its rank.
+	pageSlots [pageRows]byte
+	rows      int
+	taken     uint64
 
 	table  *table
 	number uint32
@@ -28,15 +28,15 @@ type page struct {
 	entries [pageRows]entry
 }
 
-// seat returns the row's seat, counted through all the pages of its order.
-func (c cell) seat() uint32 { return binary.LittleEndian.Uint32(c[seatAt:]) }
+// pageSlot returns the row's seat, counted through all the pages of its order.
+func (c cell) pageSlot() uint32 { return binary.LittleEndian.Uint32(c[pageSlotAt:]) }
 
 func (p *page) begin(from []byte) {
 	p.from = append(p.from[:0], from...)
 	p.skipped = max(0, len(from)-1-headBytes)
 }
 
-func (p *page) at(rank int) *entry { return &p.entries[p.seats[rank]] }
+func (p *page) at(rank int) *entry { return &p.entries[p.pageSlots[rank]] }
 func (p *page) cell(rank int) cell { return p.table.cell(p.at(rank).row) }
 
 // fetch has the processor fetch the keys of some rows from a rank on.
@@ -75,14 +75,14 @@ func (p *page) insert(rank int, id rowID) {
 	if common := p.from[:1+p.skipped]; !bytes.HasPrefix(c.key(), common) {
 		p.skipOnly(sharedPrefix(c.key(), common) - 1)
 	}
-	seat := bits.TrailingZeros64(^p.taken)
-	p.taken |= 1 << seat
-	p.entries[seat] = entry{headOf(c.key()[p.skipped:]), id}
-	copy(p.seats[rank+1:], p.seats[rank:p.rows])
-	p.seats[rank] = byte(seat)
+	pageSlot := bits.TrailingZeros64(^p.taken)
+	p.taken |= 1 << pageSlot
+	p.entries[pageSlot] = entry{headOf(c.key()[p.skipped:]), id}
+	copy(p.pageSlots[rank+1:], p.pageSlots[rank:p.rows])
+	p.pageSlots[rank] = byte(pageSlot)
 	p.rows++
 	if !p.table.layer.frozen {
-		binary.LittleEndian.PutUint32(c[seatAt:], p.number*pageRows+uint32(seat))
+		binary.LittleEndian.PutUint32(c[pageSlotAt:], p.number*pageRows+uint32(pageSlot))
 	}
 }
 
@@ -94,19 +94,19 @@ func (p *page) skipOnly(skipped int) {
 	}
 }
 
-func (p *page) remove(seat byte) {
-	rank := bytes.IndexByte(p.seats[:], seat)
-	copy(p.seats[rank:], p.seats[rank+1:])
+func (p *page) remove(pageSlot byte) {
+	rank := bytes.IndexByte(p.pageSlots[:], pageSlot)
+	copy(p.pageSlots[rank:], p.pageSlots[rank+1:])
 	p.rows--
-	p.taken &^= 1 << seat
+	p.taken &^= 1 << pageSlot
 }
 
 // moveUpperHalf moves half of a full page to an empty one.
 func (p *page) moveUpperHalf(to *page) {
 	p.fetch(pageRows/2, pageRows/2)
 	p.rows = pageRows / 2
-	for _, seat := range p.seats[p.rows:] {
-		to.insert(to.rows, p.entries[seat].row)
-		p.taken &^= 1 << seat
+	for _, pageSlot := range p.pageSlots[p.rows:] {
+		to.insert(to.rows, p.entries[pageSlot].row)
+		p.taken &^= 1 << pageSlot
 	}
 }

@@ -22,7 +22,7 @@ func notingPlan(seed uint64) plan {
 func (w *world) backUpStateDir(n *node) (restore func()) {
 	m := w.catalog()
 	disks := identity.Disks{StateFS: w.archive, StateDir: stateDir}
-	path := disks.LastingReceiptsPath(identity.FolderName(m, m.MemberAt(n.address).Id))
+	path := disks.ExternalRecordsPath(identity.FolderName(m, m.MemberAt(n.address).Id))
 	w.must(vfs.Copy(w.archive, path, path+".copy") == nil, "cannot copy %s", path)
 	return func() { w.must(w.archive.Rename(path+".copy", path) == nil, "cannot restore %s", path) }
 }
