@@ -15,7 +15,7 @@ import (
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
 const (
-	commandRequest, commandDefinitions, commandEnvelope, commandBundle, commandShortcuts = 1, 4, 5, 12, 14
+	commandRequest, commandDefinitions, commandEnvelope, commandBundle, commandDirectReplies = 1, 4, 5, 12, 14
 
 	requestTag, requestID, requestProbablyNew   = 1, 2, 90
 	requestPublish, requestBroadcast            = 4, 8
@@ -23,7 +23,7 @@ const (
 	// The name is the first field of both of those. In a request to an instance, the key is.
 	nameField, keyField = 1, 1
 
-	envelopeVariables, envelopeWait, envelopeOffer, envelopeBinding = 3, 4, 5, 30
+	envelopeVariables, envelopeWait, envelopeDeliveryAttempt, envelopeBinding = 3, 4, 5, 30
 	// The process's id is the third field of a subscription update and of an offer.
 	processIDField = 3
 )
@@ -112,7 +112,7 @@ func classifyEnvelope(part protowire.Number, envelope []byte) (uint64, flow.Tena
 	for kind, content := range messageFields(envelope) {
 		switch kind {
 		case envelopeVariables:
-		case envelopeWait, envelopeOffer:
+		case envelopeWait, envelopeDeliveryAttempt:
 			return namedSource(part, kind, content, processIDField)
 		default:
 			return liveSource(part, kind, 0), 0

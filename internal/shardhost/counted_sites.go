@@ -29,8 +29,8 @@ type countedSite struct {
 	each time.Duration
 	// timers is by slot.
 	timers map[int64]int
-	// doubtedUntil is a while after it last got a start refused.
-	doubtedUntil time.Duration
+	// suspectUntil is a while after it last got a start refused.
+	suspectUntil time.Duration
 }
 
 func slotOf(due int64) int64 { return due / slotLength.Milliseconds() }
@@ -91,14 +91,14 @@ func (g *startGate) committed(changes []shard.TimerChange) {
 }
 
 // countedModel returns the model of a definition that has counted sites, and until when one of them is doubted.
-func (g *startGate) countedModel(definition uint64) (model *bpmn.Process, doubtedUntil time.Duration) {
+func (g *startGate) countedModel(definition uint64) (model *bpmn.Process, suspectUntil time.Duration) {
 	for at, site := range g.sites {
 		if at.Definition == definition {
 			model = site.model
-			doubtedUntil = max(doubtedUntil, site.doubtedUntil)
+			suspectUntil = max(suspectUntil, site.suspectUntil)
 		}
 	}
-	return model, doubtedUntil
+	return model, suspectUntil
 }
 
 // count is the part of reserve for the counted sites. It adds its own work to that of the preview.
@@ -112,7 +112,7 @@ func (g *startGate) count(definition uint64, timers []process.PreviewedTimer, wo
 		if len(wanted) == 0 || r != wanted[len(wanted)-1] && len(wanted) < maxJudgedTimers {
 			*work += len(g.sites) * 2 * slotsAround
 			if !g.hasRoom(r.site.process, slotOf(r.due)) {
-				r.site.doubtedUntil = g.runtime.Now() + suspectFor
+				r.site.suspectUntil = g.runtime.Now() + suspectFor
 				return nil, false
 			}
 		}
@@ -121,7 +121,7 @@ func (g *startGate) count(definition uint64, timers []process.PreviewedTimer, wo
 	if len(wanted) == 0 {
 		return nil, true
 	}
-	return g.hold(wanted), true
+	return g.addReservations(wanted), true
 }
 
 type reservation struct {
@@ -129,7 +129,7 @@ type reservation struct {
 	due  int64
 }
 
-func (g *startGate) hold(reservations []reservation) (release func()) {
+func (g *startGate) addReservations(reservations []reservation) (release func()) {
 	for _, r := range reservations {
 		r.site.add(r.due)
 	}

@@ -61,6 +61,6 @@ func TestStepsThatTheMeterOverratesAreWeighedByTheirTime(t *testing.T) {
 	r.pace.Rivals = 1
 	var f forecast
 	f.learn(2_000_000, 7*time.Millisecond)
-	each, _ := r.host.leader.foresight.timeFor(f.early)
+	each, _ := r.host.leader.costEstimator.timeFor(f.early)
 	require.Equal(t, 14*time.Millisecond, each)
 }

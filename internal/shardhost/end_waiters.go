@@ -33,7 +33,7 @@ func (e *endWaiters) await(req *api.Request, reply replica.Reply) *api.Response 
 	if !e.shard.Active(op.InstanceKey) {
 		return e.shard.Read(req, e.env.Now())
 	}
-	e.hold(op.InstanceKey, op.Await, req, reply)
+	e.enqueue(op.InstanceKey, op.Await, req, reply)
 	return nil
 }
 
@@ -42,11 +42,11 @@ func (e *endWaiters) watch(req *api.Request, reply replica.Reply) *api.Response 
 	if response := e.shard.Read(req, e.env.Now()); !response.GetJournal().IsQuiet() {
 		return response
 	}
-	e.hold(req.GetGetJournal().InstanceKey, req.GetGetJournal().Await, req, reply)
+	e.enqueue(req.GetGetJournal().InstanceKey, req.GetGetJournal().Await, req, reply)
 	return nil
 }
 
-func (e *endWaiters) hold(key uint64, await *api.Await, req *api.Request, reply replica.Reply) {
+func (e *endWaiters) enqueue(key uint64, await *api.Await, req *api.Request, reply replica.Reply) {
 	if e.count >= maxReaders {
 		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances"})
 		return

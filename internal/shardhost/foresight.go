@@ -12,17 +12,17 @@ import (
 )
 
 const (
-	// An estimate goes by the last keptRehearsals. After the firstRehearsals, there is one in each rehearseEvery.
-	keptRehearsals, firstRehearsals, rehearseEvery = 7, 3, time.Second
-	// A rehearsal makes no further step after longestRehearsal.
-	longestRehearsal = 10 * time.Millisecond
-	// A unit of a rehearsal's work is paid for by a rest of rehearsalRest, which keeps rehearsals to a hundredth of the
-	// apply loop. They may be rehearsalBurst ahead of that rest, and then take one part in burstSpacing.
-	rehearsalRest, rehearsalBurst, burstSpacing = time.Microsecond, 3 * time.Second, 3
+	// An estimate goes by the last keptDryRuns. After the firstDryRuns, there is one in each dryRunEvery.
+	keptDryRuns, firstDryRuns, dryRunEvery = 7, 3, time.Second
+	// A rehearsal makes no further step after longestDryRun.
+	longestDryRun = 10 * time.Millisecond
+	// A unit of a rehearsal's work is paid for by a rest of dryRunRest, which keeps rehearsals to a hundredth of the
+	// apply loop. They may be dryRunBurst ahead of that rest, and then take one part in burstSpacing.
+	dryRunRest, dryRunBurst, burstSpacing = time.Microsecond, 3 * time.Second, 3
 	// A site that has set overdueAfter timers need not wait for that rest to get an estimate. Its own steps will take several times as long.
 	overdueAfter = 8
-	// rehearsalWork is for loading an instance, and one more unit for each previewBytesPerWork of it.
-	rehearsalWork = 1000
+	// dryRunWork is for loading an instance, and one more unit for each previewBytesPerWork of it.
+	dryRunWork = 1000
 	// So much of a step's work is part of a timer's fixed cost already.
 	ordinaryStep = 2000
 	// costlyStep is a millisecond. The few timers that each process may always set add up, if many have such steps.
@@ -30,7 +30,7 @@ const (
 	// Steps take usualTimePerWork, or up to maxSlowdown times that if their rehearsals did. coldStart is left out of those.
 	usualTimePerWork, maxSlowdown, coldStart = 10 * time.Nanosecond, 32, 2 * time.Millisecond
 	// A cycle with a longer period is like a deadline, in that its activity often ends first.
-	longestForeseenPeriod = time.Minute
+	longestPredictedPeriod = time.Minute
 	// maxForecasts bounds their memory. They are all made anew when it is reached.
 	maxForecasts = 4096
 )
@@ -48,7 +48,7 @@ const (
 //  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, a countedSite does.
 //
 // All this is the leader's own opinion, and decides only what is logged.
-type foresight struct {
+type costEstimator struct {
 	leader    *leaderState
 	forecasts map[shard.TimerSite]*forecast
 	// costlySites counts those whose work is costlyStep or more.
@@ -69,11 +69,11 @@ type estimate struct {
 type forecast struct {
 	estimate
 	// early is the same, except that it does not wait for a second rehearsal.
-	early      estimate
-	samples    [keptRehearsals]int64
-	times      [keptRehearsals]time.Duration
-	rehearsals int
-	nextAt     time.Duration
+	early   estimate
+	samples [keptDryRuns]int64
+	times   [keptDryRuns]time.Duration
+	dryRuns int
+	nextAt  time.Duration
 	// extra is how many rehearsals need not wait for nextAt. They are granted anew when set reaches renewAt.
 	extra, renewAt int
 	// latest has the last timer that was set, and counted says that the site is a countedSite.
@@ -88,14 +88,14 @@ type forecast struct {
 }
 
 // committed learns from the timers that a commit has set, and adds what they will cost to its usage.
-func (f *foresight) committed(effects *shard.Effects) {
+func (f *costEstimator) committed(effects *shard.Effects) {
 	for _, timers := range effects.Expected {
 		forecast := f.forecastFor(timers.TimerSite)
 		usage := &effects.Usage[slices.IndexFunc(effects.Usage, func(u flow.Usage) bool { return u.Process == timers.Definition })]
 		if timers.Set > 0 {
 			forecast.latest = timers
 			forecast.countSet(timers.Set)
-			usage.DryRunWork += f.rehearse(forecast)
+			usage.DryRunWork += f.dryRun(forecast)
 			usage.Unpredicted = usage.Unpredicted || forecast.isOverdue()
 			f.countIfMisjudged(forecast, effects.Timers)
 		}
@@ -104,14 +104,14 @@ func (f *foresight) committed(effects *shard.Effects) {
 			usage.Predicted += forecast.charge()
 		case timers.Prospect == process.Recurring:
 			forecast.countOpen(timers, f.leader.Runtime.Now())
-			if period > 0 && period <= longestForeseenPeriod {
+			if period > 0 && period <= longestPredictedPeriod {
 				usage.PredictedCycles += forecast.takes.Seconds() * float64(forecast.open) / max(period, time.Second).Seconds()
 			}
 		}
 	}
 }
 
-func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
+func (f *costEstimator) forecastFor(site shard.TimerSite) *forecast {
 	found := f.forecasts[site]
 	if found == nil {
 		if f.forecasts == nil || len(f.forecasts) == maxForecasts {
@@ -126,19 +126,19 @@ func (f *foresight) forecastFor(site shard.TimerSite) *forecast {
 }
 
 // countIfMisjudged has a site counted if its steps take so long that a storm which is booked for 3 s needs 5.
-func (f *foresight) countIfMisjudged(forecast *forecast, changes []shard.TimerChange) {
+func (f *costEstimator) countIfMisjudged(forecast *forecast, changes []shard.TimerChange) {
 	if forecast.counted || forecast.early.work == 0 || forecast.latest.Prospect == process.Recurring {
 		return
 	}
 	at := forecast.latest.TimerSite
-	each, booked := f.timeFor(forecast.early)
-	if model := f.leader.shard.CachedModel(at.Definition); model != nil && each > booked*5/3 {
+	each, sampled := f.timeFor(forecast.early)
+	if model := f.leader.shard.CachedModel(at.Definition); model != nil && each > sampled*5/3 {
 		forecast.counted = f.leader.gate.openSite(at, &countedSite{process: f.leader.processOf(at.Definition), model: model, each: each}, changes)
 	}
 }
 
 // timeFor returns how much time is to be allowed for the steps after one timer, and how much the bookings allow.
-func (f *foresight) timeFor(steps estimate) (each, booked time.Duration) {
+func (f *costEstimator) timeFor(steps estimate) (each, sampled time.Duration) {
 	metered := time.Duration(steps.work) * usualTimePerWork
 	pace := f.leader.env.Pace()
 	if pace.Assured > 0 {
@@ -148,37 +148,37 @@ func (f *foresight) timeFor(steps estimate) (each, booked time.Duration) {
 	if steps.quicker == 0 {
 		each = max(each, metered)
 	}
-	alwaysAccepted := max(fewestInCrowd, minBookings*f.costlySites) * shard.TimersPerBooking
+	alwaysAccepted := max(fewestInHotSpot, minSamples*f.costlySites) * shard.TimersPerBooking
 	return each, min(metered, fireWithin/time.Duration(alwaysAccepted))
 }
 
 // tick keeps the counted sites up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
-func (f *foresight) tick(now time.Duration) {
-	var doubted []*forecast
+func (f *costEstimator) tick(now time.Duration) {
+	var refusing []*forecast
 	passed := slotOf(f.leader.env.Now()) - slotsAround
 	f.leader.gate.reviewSites(func(at shard.TimerSite, site *countedSite) bool {
 		forecast := f.forecasts[at]
 		maps.DeleteFunc(site.timers, func(slot int64, _ int) bool { return slot < passed })
-		each, booked := f.timeFor(forecast.early)
+		each, sampled := f.timeFor(forecast.early)
 		site.each = each
-		forecast.counted = each > booked && len(site.timers) > 0
-		if now < site.doubtedUntil {
-			doubted = append(doubted, forecast)
+		forecast.counted = each > sampled && len(site.timers) > 0
+		if now < site.suspectUntil {
+			refusing = append(refusing, forecast)
 		}
 		return forecast.counted
 	})
-	if len(doubted) > 0 {
-		f.rehearse(slices.MinFunc(doubted, func(a, b *forecast) int {
+	if len(refusing) > 0 {
+		f.dryRun(slices.MinFunc(refusing, func(a, b *forecast) int {
 			return cmp.Or(cmp.Compare(a.nextAt, b.nextAt), cmp.Compare(a.latest.Instance, b.latest.Instance), cmp.Compare(a.latest.Wait, b.latest.Wait))
 		}))
 	}
 }
 
-// rehearse tries a site's latest timer, if it is time for that, and returns what that has cost.
-func (f *foresight) rehearse(forecast *forecast) flow.Work {
+// dryRun tries a site's latest timer, if it is time for that, and returns what that has cost.
+func (f *costEstimator) dryRun(forecast *forecast) flow.Work {
 	s := f.leader.shard
 	now := f.leader.Runtime.Now()
-	if now < forecast.nextAt && forecast.extra == 0 || now < f.nextAt || now < f.restedAt-rehearsalBurst && !forecast.isOverdue() {
+	if now < forecast.nextAt && forecast.extra == 0 || now < f.nextAt || now < f.restedAt-dryRunBurst && !forecast.isOverdue() {
 		return 0
 	}
 	forecast.attempts++
@@ -190,10 +190,10 @@ func (f *foresight) rehearse(forecast *forecast) flow.Work {
 			f.leader.OnWork(flow.Work(step))
 		}
 		work += step
-		return work < process.BatchWork && f.leader.Runtime.Now()-now < longestRehearsal
+		return work < process.BatchWork && f.leader.Runtime.Now()-now < longestDryRun
 	})
-	rest := time.Duration(work+rehearsalWork+(s.LoadedBytes()-before)/previewBytesPerWork) * rehearsalRest
-	f.restedAt = min(max(f.restedAt, now), now+rehearsalBurst) + rest
+	rest := time.Duration(work+dryRunWork+(s.LoadedBytes()-before)/previewBytesPerWork) * dryRunRest
+	f.restedAt = min(max(f.restedAt, now), now+dryRunBurst) + rest
 	took := f.leader.Runtime.Now() - now
 	f.nextAt = now + burstSpacing*took
 	if work > 0 {
@@ -205,18 +205,18 @@ func (f *foresight) rehearse(forecast *forecast) flow.Work {
 			f.costlySites++
 		}
 	}
-	if forecast.rehearsals >= firstRehearsals {
-		forecast.nextAt = now + rehearseEvery
+	if forecast.dryRuns >= firstDryRuns {
+		forecast.nextAt = now + dryRunEvery
 	}
 	return flow.Work(work)
 }
 
 // learn takes the lower median of at least two samples, so that no odd instance gets starts refused.
 func (f *forecast) learn(work int64, took time.Duration) {
-	f.times[f.rehearsals%keptRehearsals] = took
-	f.samples[f.rehearsals%keptRehearsals] = work
-	f.rehearsals++
-	count := min(f.rehearsals, keptRehearsals)
+	f.times[f.dryRuns%keptDryRuns] = took
+	f.samples[f.dryRuns%keptDryRuns] = work
+	f.dryRuns++
+	count := min(f.dryRuns, keptDryRuns)
 	f.early.work = max(0, lowerMedian(f.samples[:count])-ordinaryStep)
 	usual := time.Duration(f.early.work) * usualTimePerWork
 	f.early.takes = min(max(usual, lowerMedian(f.times[:count])-coldStart), maxSlowdown*usual)
@@ -238,7 +238,7 @@ func (f *forecast) countSet(timers int) {
 	f.set += timers
 	if f.set >= f.renewAt {
 		f.renewAt = 2 * f.set
-		f.extra = keptRehearsals/2 + 1
+		f.extra = keptDryRuns/2 + 1
 	}
 }
 
@@ -264,12 +264,12 @@ func (f *forecast) countOpen(timers shard.ExpectedTimers, now time.Duration) {
 	if now >= f.recountAt {
 		f.open = min(f.open, f.setLately)
 		f.setLately = 0
-		f.recountAt = now + longestForeseenPeriod
+		f.recountAt = now + longestPredictedPeriod
 	}
 }
 
 // stepsAfter returns what the steps after a booking's timers cost, as far as that is known.
-func (f *foresight) stepsAfter(b shard.Booking) int64 {
+func (f *costEstimator) stepsAfter(b shard.Booking) int64 {
 	if forecast := f.forecasts[b.TimerSite]; forecast != nil {
 		return forecast.work * shard.TimersPerBooking
 	}

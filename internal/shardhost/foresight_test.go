@@ -83,9 +83,9 @@ func TestARehearsalLeavesItsInstanceAsItWas(t *testing.T) {
 			return r.host.shard.Read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}, r.Now()).GetInstance().Waits[0].Kind
 		}
 		r.clock.Advance(time.Second)
-		require.Len(t, r.host.leader.foresight.forecasts, 1)
-		for _, f := range r.host.leader.foresight.forecasts {
-			require.Equal(t, 1, f.rehearsals)
+		require.Len(t, r.host.leader.costEstimator.forecasts, 1)
+		for _, f := range r.host.leader.costEstimator.forecasts {
+			require.Equal(t, 1, f.dryRuns)
 		}
 		require.Equal(t, "TIMER", waitsFor())
 		r.clock.Advance(time.Minute)
@@ -98,19 +98,19 @@ func TestRehearsalsTakeASmallShareOfTheLeader(t *testing.T) {
 	began := r.clock.Now()
 	for n := range 40 {
 		definition := r.deploy(fmt.Sprint("p", n), "ring: intermediateCatchEvent; date =due; output n =count(for i in 1..15000 return i)\nstart -> ring -> end")
-		for range keptRehearsals {
+		for range keptDryRuns {
 			r.offer(definition, 1, at(tomorrow))
 		}
 	}
 	var spent time.Duration
-	for _, f := range r.host.leader.foresight.forecasts {
-		spent += time.Duration(f.rehearsals) * time.Duration(f.samples[0]) * 10 * time.Nanosecond
+	for _, f := range r.host.leader.costEstimator.forecasts {
+		spent += time.Duration(f.dryRuns) * time.Duration(f.samples[0]) * 10 * time.Nanosecond
 	}
-	require.InDelta(t, (r.clock.Now()-began+rehearsalBurst)/100, spent, float64(10*time.Millisecond))
+	require.InDelta(t, (r.clock.Now()-began+dryRunBurst)/100, spent, float64(10*time.Millisecond))
 }
 
 func TestCyclesThatEndBeforeTheirFirstOccurrenceAreNotCounted(t *testing.T) {
-	foreseen := func(lasts string) (most float64) {
+	predicted := func(lasts string) (most float64) {
 		r, _ := newPricedRig(t)
 		definition := r.deploy("p", price+"hold: serviceTask; job hold\ntick: boundaryEvent; on hold; non-interrupting; cycle R/PT30S\n"+
 			"stop: boundaryEvent; on hold; duration "+lasts+"\nstart -> hold\ntick -> price\nstop -> end")
@@ -121,7 +121,7 @@ func TestCyclesThatEndBeforeTheirFirstOccurrenceAreNotCounted(t *testing.T) {
 		}
 		return most
 	}
-	require.Less(t, 10*foreseen("PT0.1S"), foreseen("PT1H"))
+	require.Less(t, 10*predicted("PT0.1S"), predicted("PT1H"))
 }
 
 func TestADueTimeThatIsFullOfStepsHasRoomForAModestNeighbour(t *testing.T) {

@@ -9,26 +9,26 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// holdTimeout is how long one attempt waits for a hold. A router that still wants the answer asks again.
-const holdTimeout = 2 * time.Second
+// barrierTimeout is how long one attempt waits for a hold. A router that still wants the answer asks again.
+const barrierTimeout = 2 * time.Second
 
-// heldReplies keeps the replies that wait for holds; see shard/outbox/hold.go.
+// pendingReplies keeps the replies that wait for holds; see shard/outbox/hold.go.
 //
 // A hold is in the shard's rows. Only the waiting replies are kept here, and a caller whose reply is dropped
 // repeats its request and meets the same hold.
-type heldReplies struct {
-	// held has the replies for each hold, oldest first.
-	held map[uint64][]heldReply
-	// order has every reply that was held within holdTimeout, oldest first, even if it has been released.
-	order []heldSince
+type pendingReplies struct {
+	// pending has the replies for each hold, oldest first.
+	pending map[uint64][]pendingReply
+	// order has every reply that was held within barrierTimeout, oldest first, even if it has been released.
+	order []pendingSince
 }
 
-type heldSince struct {
-	hold  uint64
-	since time.Duration
+type pendingSince struct {
+	barrier uint64
+	since   time.Duration
 }
 
-type heldReply struct {
+type pendingReply struct {
 	reply replica.Reply
 	with  *wire.Reply
 	since time.Duration
@@ -38,65 +38,65 @@ type heldReply struct {
 	awaits uint64
 }
 
-func (r *heldReplies) add(hold uint64, h heldReply) {
-	r.held[hold] = append(r.held[hold], h)
-	r.order = append(r.order, heldSince{hold, h.since})
+func (r *pendingReplies) add(barrier uint64, h pendingReply) {
+	r.pending[barrier] = append(r.pending[barrier], h)
+	r.order = append(r.order, pendingSince{barrier, h.since})
 }
 
-func (r *heldReplies) waitFor(hold uint64) bool { return r.held[hold] != nil }
+func (r *pendingReplies) waitFor(barrier uint64) bool { return r.pending[barrier] != nil }
 
 // latest returns the last reply that waits for a hold, or an empty one.
-func (r *heldReplies) latest(hold uint64) (h heldReply) {
-	if held := r.held[hold]; len(held) > 0 {
-		h = held[len(held)-1]
+func (r *pendingReplies) latest(barrier uint64) (h pendingReply) {
+	if pending := r.pending[barrier]; len(pending) > 0 {
+		h = pending[len(pending)-1]
 	}
 	return h
 }
 
 // changed notes that the parts of a hold have changed, and reports whether any reply waits for it.
-func (r *heldReplies) changed(hold uint64) bool {
-	held := r.held[hold]
-	for n := range held {
-		held[n].awaits = 0
+func (r *pendingReplies) changed(barrier uint64) bool {
+	pending := r.pending[barrier]
+	for n := range pending {
+		pending[n].awaits = 0
 	}
-	return held != nil
+	return pending != nil
 }
 
 // decide gives the provisional replies that wait for a hold the outcome of their request.
-func (r *heldReplies) decide(hold uint64, outcome func() *wire.Reply) {
-	for n, h := range r.held[hold] {
+func (r *pendingReplies) decide(barrier uint64, outcome func() *wire.Reply) {
+	for n, h := range r.pending[barrier] {
 		if h.with.Status == wire.Reply_NOT_YET {
-			r.held[hold][n].with = outcome()
+			r.pending[barrier][n].with = outcome()
 		}
 	}
 }
 
 // release sends the replies that waited for a hold.
-func (r *heldReplies) release(hold uint64) {
-	held := r.held[hold]
-	delete(r.held, hold)
-	for _, h := range held {
+func (r *pendingReplies) release(barrier uint64) {
+	pending := r.pending[barrier]
+	delete(r.pending, barrier)
+	for _, h := range pending {
 		h.reply(h.with)
 	}
 }
 
-func (r *heldReplies) expire(now time.Duration) { r.dropBefore(now - holdTimeout) }
+func (r *pendingReplies) expire(now time.Duration) { r.dropBefore(now - barrierTimeout) }
 
-func (r *heldReplies) dropAll() { r.dropBefore(math.MaxInt64) }
+func (r *pendingReplies) dropAll() { r.dropBefore(math.MaxInt64) }
 
 // dropBefore tells the callers that have waited since before some time to ask again.
-func (r *heldReplies) dropBefore(limit time.Duration) {
+func (r *pendingReplies) dropBefore(limit time.Duration) {
 	for len(r.order) > 0 && r.order[0].since < limit {
-		hold := r.order[0].hold
+		barrier := r.order[0].barrier
 		r.order = r.order[1:]
-		held := r.held[hold]
-		for len(held) > 0 && held[0].since < limit {
-			held[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
-			held = held[1:]
+		pending := r.pending[barrier]
+		for len(pending) > 0 && pending[0].since < limit {
+			pending[0].reply(&wire.Reply{Status: wire.Reply_NOT_YET})
+			pending = pending[1:]
 		}
-		r.held[hold] = held
-		if len(held) == 0 {
-			delete(r.held, hold)
+		r.pending[barrier] = pending
+		if len(pending) == 0 {
+			delete(r.pending, barrier)
 		}
 	}
 }

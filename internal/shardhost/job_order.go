@@ -19,7 +19,7 @@ type queuedJob struct {
 }
 
 // A rota is the state of a queue that has priorities or fairness keys.
-type rota struct {
+type roundRobin struct {
 	// turns has for each priority the group at which its round goes on.
 	turns map[int32]uint64
 	taken spans
@@ -28,8 +28,8 @@ type rota struct {
 // restart has a queue forget what it knows, and finds its first job.
 func (j *jobLeaser) restart(jobType string, q *jobQueue) {
 	q.from = shard.JobPlace{}
-	if q.rota != nil {
-		q.rota.taken = nil
+	if q.roundRobin != nil {
+		q.roundRobin.taken = nil
 	}
 	for _, from := range []shard.JobPlace{{JobLine: shard.JobLine{Group: 1}}, {}} {
 		j.shard.Jobs(jobType, from, func(place shard.JobPlace, _ uint64) bool {
@@ -46,24 +46,24 @@ func (q *jobQueue) reopen(place shard.JobPlace) {
 		q.from = place
 	}
 	switch {
-	case q.rota != nil:
-		q.rota.taken.cut(place)
+	case q.roundRobin != nil:
+		q.roundRobin.taken.cut(place)
 	case place.JobLine != shard.JobLine{}:
-		q.rota = &rota{turns: map[int32]uint64{}}
+		q.roundRobin = &roundRobin{turns: map[int32]uint64{}}
 	}
 }
 
 // served records that a job has had the turn of its key.
 func (q *jobQueue) served(place shard.JobPlace) {
-	if q.rota != nil {
-		q.rota.turns[place.Priority] = place.Group + 1
+	if q.roundRobin != nil {
+		q.roundRobin.turns[place.Priority] = place.Group + 1
 	}
 }
 
 // next returns the free jobs that are to go next, down to some priority, and whether no others are left. The
 // caller must reopen those that it does not lease.
 func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
-	if q.rota != nil {
+	if q.roundRobin != nil {
 		return j.nextInTurn(jobType, q, limit, least)
 	}
 	if least > 0 {
@@ -86,7 +86,7 @@ func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (j
 }
 
 func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
-	r := q.rota
+	r := q.roundRobin
 	if len(r.taken) > maxSpans {
 		r.taken = nil
 	}
@@ -119,15 +119,15 @@ func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int
 // isContended reports whether a queue's highest priority has free jobs of more than one key.
 func (j *jobLeaser) isContended(jobType string) bool {
 	q := j.queues[jobType]
-	if q.rota == nil {
+	if q.roundRobin == nil {
 		return false
 	}
-	other := j.firstFree(jobType, q.rota, shard.JobPlace{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
+	other := j.firstFree(jobType, q.roundRobin, shard.JobPlace{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
 	return other != shard.EndOfJobs && other.Priority == q.from.Priority
 }
 
 // firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
-func (j *jobLeaser) firstFree(jobType string, r *rota, from shard.JobPlace) queuedJob {
+func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPlace) queuedJob {
 	s := &j.search
 	if s.visitor == nil {
 		s.leases = j.leases

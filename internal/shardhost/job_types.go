@@ -29,7 +29,7 @@ const (
 // listTypes offers the stored types, as far as there is room.
 func (j *jobLeaser) listTypes() {
 	types := j.shard.JobTypes(maxUnwanted + 1)
-	j.setOverfull(len(types) > maxUnwanted)
+	j.setOverflowed(len(types) > maxUnwanted)
 	for _, jobType := range types {
 		if j.queues[jobType] == nil {
 			j.offer(jobType, shard.JobPlace{})
@@ -37,10 +37,10 @@ func (j *jobLeaser) listTypes() {
 	}
 }
 
-func (j *jobLeaser) setOverfull(overfull bool) {
-	if overfull != j.overfull {
-		j.overfull = overfull
-		j.Node.Supply(j.ID, AnyJobType, overfull, 0)
+func (j *jobLeaser) setOverflowed(overflowed bool) {
+	if overflowed != j.overflowed {
+		j.overflowed = overflowed
+		j.Node.Supply(j.ID, AnyJobType, overflowed, 0)
 	}
 }
 
@@ -49,7 +49,7 @@ func (j *jobLeaser) admits(jobType string) bool {
 	if _, wanted := j.wantedAt[jobType]; wanted || len(j.queues) < maxUnwanted {
 		return true
 	}
-	j.setOverfull(true)
+	j.setOverflowed(true)
 	return false
 }
 
@@ -74,7 +74,7 @@ func (j *jobLeaser) reviewTypes(now time.Duration) {
 	j.nextReview = now + wantedFor/4
 	maps.DeleteFunc(j.wantedAt, func(_ string, at time.Duration) bool { return now-at > wantedFor })
 	maps.DeleteFunc(j.limiters, func(_ string, l *limiter) bool { return now-l.asOf > wantedFor })
-	if j.overfull && len(j.queues) < maxUnwanted/2 {
+	if j.overflowed && len(j.queues) < maxUnwanted/2 {
 		j.listTypes()
 	}
 }

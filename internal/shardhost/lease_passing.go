@@ -55,7 +55,7 @@ func (h *Host) TakeLeases(encoded []byte) {
 			h.leader.jobs.nextExpiry = min(h.leader.jobs.nextExpiry, until)
 		}
 	}
-	h.leader.jobs.linesInDoubt = h.leases.sawMove
+	h.leader.jobs.linesMayBeStale = h.leases.sawMove
 	clear(h.leases.changedUnheld)
 }
 

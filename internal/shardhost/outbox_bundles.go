@@ -36,7 +36,7 @@ type bundleKind uint8
 const (
 	notBundled bundleKind = iota
 	updates
-	offers
+	deliveryAttempts
 	childUpdates
 	queries
 	erasures
@@ -46,7 +46,7 @@ const (
 func bundleKindOf(sent *shard.Outgoing) bundleKind {
 	switch m := sent.Other; {
 	case sent.IsOffer:
-		return offers
+		return deliveryAttempts
 	case m == nil:
 		return updates
 	case m.Child != nil:

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// patiencePerWork is about ten times as long as a unit of work takes. A model lets smaller ones pass for so long.
-	patiencePerWork = 100 * time.Nanosecond
+	// delayPerWork is about ten times as long as a unit of work takes. A model lets smaller ones pass for so long.
+	delayPerWork = 100 * time.Nanosecond
 	// keepParsedFor is how long a model waits for a batch to take it along.
 	keepParsedFor = 2 * time.Second
 )
@@ -52,7 +52,7 @@ func (q *parseQueue) request(id flow.ID, definition uint64) {
 }
 
 func (q *parseQueue) enqueue(definition uint64) *awaitedModel {
-	turn := q.Runtime.Now() + time.Duration(q.shard.CostOfParse(definition))*patiencePerWork
+	turn := q.Runtime.Now() + time.Duration(q.shard.CostOfParse(definition))*delayPerWork
 	awaited := &awaitedModel{definition: definition, turn: turn}
 	q.queued = append(q.queued, awaited)
 	q.after(0, q.runNext) // An entry is being applied.

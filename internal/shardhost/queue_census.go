@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// censusEvery is how often a census goes on. Each time it reads up to rowsPerCensus, which takes a few
+	// countEvery is how often a census goes on. Each time it reads up to rowsPerCount, which takes a few
 	// milliseconds, and up to rowsPerTurn of one queue.
-	censusEvery                = time.Second
-	rowsPerCensus, rowsPerTurn = 16384, 4096
+	countEvery                = time.Second
+	rowsPerCount, rowsPerTurn = 16384, 4096
 	// rowsPerSeek is what it costs to begin reading a queue.
 	rowsPerSeek = 64
 	// maxReportedQueues bounds a tenant's part of a shard's report. It has so many queues with the oldest jobs, and
@@ -22,12 +22,12 @@ const (
 	maxReportedQueues = 100
 )
 
-// A queueCensus counts the jobs that wait for a worker, by type.
+// A queueCounter counts the jobs that wait for a worker, by type.
 //
 // A stored counter would cost every job two more writes, and would be wrong after a split. So the leader
 // counts the rows instead, in the background, and only those of queues that have jobs without a lease. A long
 // queue takes several turns, and its count is then as old as its last whole pass.
-type queueCensus struct {
+type queueCounter struct {
 	leader *leaderState
 	counts map[string]*queueCount
 	// lastType is the type that had the last turn, and nextAt is when the census goes on.
@@ -46,16 +46,16 @@ type queueCount struct {
 	oldest int64
 }
 
-func (c *queueCensus) tick(now time.Duration) {
+func (c *queueCounter) tick(now time.Duration) {
 	if now < c.nextAt {
 		return
 	}
-	c.nextAt = now + censusEvery
+	c.nextAt = now + countEvery
 	queues := c.leader.jobs.queues
 	maps.DeleteFunc(c.counts, func(jobType string, _ *queueCount) bool { return queues[jobType] == nil })
 	types := slices.Sorted(maps.Keys(queues))
 	first, _ := slices.BinarySearch(types, c.lastType+"\x00")
-	for turn, rows := 0, 0; turn < len(types) && rows < rowsPerCensus; turn++ {
+	for turn, rows := 0, 0; turn < len(types) && rows < rowsPerCount; turn++ {
 		c.lastType = types[(first+turn)%len(types)]
 		rows += c.takeTurn(c.lastType, queues[c.lastType])
 	}
@@ -63,7 +63,7 @@ func (c *queueCensus) tick(now time.Duration) {
 }
 
 // takeTurn goes on counting one queue, and returns how many rows that was worth.
-func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
+func (c *queueCounter) takeTurn(jobType string, q *jobQueue) int {
 	count := c.counts[jobType]
 	if count == nil {
 		count = new(queueCount)
@@ -74,7 +74,7 @@ func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
 		count.cursor = q.from
 		count.soFar = 0
 		count.oldest = 0
-	} else if q.rota == nil {
+	} else if q.roundRobin == nil {
 		count.oldest = max(count.oldest, q.from.Since)
 	}
 	rows := 0
@@ -95,7 +95,7 @@ func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
 	return rowsPerSeek + rows
 }
 
-func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
+func (c *queueCounter) report(now time.Duration) []*api.JobQueue {
 	var report []*api.JobQueue
 	held := maps.Clone(c.leader.leases.ofType)
 	for _, jobType := range slices.Sorted(maps.Keys(c.counts)) {

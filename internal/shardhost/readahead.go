@@ -42,7 +42,7 @@ type readAhead struct {
 	leader *leaderState
 	// near goes through all timers shortly before they are due, and early through those that the survey asks for.
 	near, early timerPass
-	survey      timerSurvey
+	scan        coldTimerScan
 	sweeps      sweepReader
 	// fanouts has a cursor for each fan-out.
 	fanouts map[uint64][]byte
@@ -64,7 +64,7 @@ type timerPass struct {
 }
 
 func newReadAhead(l *leaderState) *readAhead {
-	r := &readAhead{leader: l, survey: timerSurvey{leader: l}, sweeps: sweepReader{leaderState: l}}
+	r := &readAhead{leader: l, scan: coldTimerScan{leader: l}, sweeps: sweepReader{leaderState: l}}
 	r.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
 		if !l.ended {
 			r.poll()
@@ -74,7 +74,7 @@ func newReadAhead(l *leaderState) *readAhead {
 }
 
 func (r *readAhead) tick() {
-	r.survey.advance()
+	r.scan.advance()
 	r.poll()
 	r.sweeps.poll()
 }
@@ -90,19 +90,19 @@ func (r *readAhead) committed(done *shard.Tally) {
 func (r *readAhead) poll() {
 	r.pollFanouts()
 	near := r.leader.env.Now() + readAheadBy.Milliseconds()
-	if r.survey.horizon < r.leader.env.Now() && !r.leader.env.Store().HasRoomToSpare() {
+	if r.scan.horizon < r.leader.env.Now() && !r.leader.env.Store().HasRoomToSpare() {
 		r.pollTimers(&r.near, r.leader.env.Now()+leastReadAheadBy.Milliseconds(), r.room)
 	} else {
 		r.pollTimers(&r.near, near, r.room)
 	}
-	if r.survey.horizon > near {
-		r.pollTimers(&r.early, r.survey.horizon, r.earlyRoom)
+	if r.scan.horizon > near {
+		r.pollTimers(&r.early, r.scan.horizon, r.earlyRoom)
 	} else {
 		r.early = timerPass{}
 	}
 	if r.near.unfinished || r.early.unfinished {
 		r.alarm.Within(readStep)
-	} else if r.survey.isNew() {
+	} else if r.scan.isNew() {
 		// Instances that the pass has left behind may have become cold since.
 		r.early.cursors = nil
 	}

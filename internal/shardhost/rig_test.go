@@ -183,7 +183,9 @@ func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Out
 	r.t.Error("a shard that has every slot has sent an envelope")
 }
 
-func (r *rig) Answer(shortcuts []*record.Shortcut) { r.answered = append(r.answered, shortcuts...) }
+func (r *rig) Answer(directReplies []*record.Shortcut) {
+	r.answered = append(r.answered, directReplies...)
+}
 
 func (r *rig) Schedules(_ keys.Range, known uint64) (schedules []*record.Schedule, version uint64) {
 	version = uint64(len(r.schedules))

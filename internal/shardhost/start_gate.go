@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// Starts that were admitted before a crowd was found may add to it for crowdGrace.
-	crowdGrace = 500 * time.Millisecond
-	// After that, a timer that is added closes the gate for firstHold, and each later one for twice as long, up to maxHold.
-	firstHold, maxHold = time.Second, 32 * time.Second
+	// Starts that were admitted before a crowd was found may add to it for hotSpotGrace.
+	hotSpotGrace = 500 * time.Millisecond
+	// After that, a timer that is added closes the gate for firstClosure, and each later one for twice as long, up to maxClosure.
+	firstClosure, maxClosure = time.Second, 32 * time.Second
 	// A start for which there is no time for a preview is refused if a preview has refused one within suspectFor.
 	suspectFor = time.Second
 	// previewWork is for setting a preview up, and one more unit for each previewBytesPerWork of the command.
@@ -47,24 +47,24 @@ type startGate struct {
 func (g *startGate) noteUse() { g.inUse.Store(len(g.processes)+len(g.sites) > 0) }
 
 type gatedProcess struct {
-	crowds []*crowd
+	hotSpots []*hotSpot
 	// models has the definitions that have set timers since the first crowd was found.
 	models map[uint64]*bpmn.Process
-	// All its starts are refused until heldUntil. Those without a preview are refused until suspectUntil.
-	heldUntil, suspectUntil time.Duration
+	// All its starts are refused until closedUntil. Those without a preview are refused until suspectUntil.
+	closedUntil, suspectUntil time.Duration
 }
 
-func (p *gatedProcess) crowdAt(due int64) *crowd {
-	if at := slices.IndexFunc(p.crowds, func(c *crowd) bool { return c.covers(due) }); at >= 0 {
-		return p.crowds[at]
+func (p *gatedProcess) hotSpotAt(due int64) *hotSpot {
+	if at := slices.IndexFunc(p.hotSpots, func(c *hotSpot) bool { return c.covers(due) }); at >= 0 {
+		return p.hotSpots[at]
 	}
 	return nil
 }
 
-func (p *gatedProcess) crowdsOut(t process.PreviewedTimer) bool { return p.crowdAt(t.Due) != nil }
+func (p *gatedProcess) isInHotSpot(t process.PreviewedTimer) bool { return p.hotSpotAt(t.Due) != nil }
 
 // add takes a new crowd, and the model of its cause if that is at hand.
-func (g *startGate) add(c *crowd, model *bpmn.Process) {
+func (g *startGate) add(c *hotSpot, model *bpmn.Process) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.processes == nil {
@@ -75,19 +75,19 @@ func (g *startGate) add(c *crowd, model *bpmn.Process) {
 		p = &gatedProcess{models: map[uint64]*bpmn.Process{}}
 		g.processes[c.process] = p
 	}
-	c.graceEnds = g.runtime.Now() + crowdGrace
-	c.nextHold = firstHold
-	p.crowds = append(p.crowds, c)
+	c.graceEnds = g.runtime.Now() + hotSpotGrace
+	c.nextClosure = firstClosure
+	p.hotSpots = append(p.hotSpots, c)
 	p.models[c.cause.Definition] = model
 	g.inUse.Store(true)
 }
 
-func (g *startGate) remove(c *crowd) {
+func (g *startGate) remove(c *hotSpot) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := g.processes[c.process]
-	p.crowds = slices.DeleteFunc(p.crowds, func(other *crowd) bool { return other == c })
-	if len(p.crowds) == 0 {
+	p.hotSpots = slices.DeleteFunc(p.hotSpots, func(other *hotSpot) bool { return other == c })
+	if len(p.hotSpots) == 0 {
 		delete(g.processes, c.process)
 	}
 	g.noteUse()
@@ -101,8 +101,8 @@ func (g *startGate) clear() {
 	g.inUse.Store(false)
 }
 
-// booked is told of a process's new booking, and reports whether that is part of a known crowd.
-func (g *startGate) booked(process uint64, b shard.Booking, modelOf func(definition uint64) *bpmn.Process) bool {
+// sampled is told of a process's new booking, and reports whether that is part of a known crowd.
+func (g *startGate) sampled(process uint64, b shard.Booking, modelOf func(definition uint64) *bpmn.Process) bool {
 	if !g.inUse.Load() {
 		return false
 	}
@@ -113,15 +113,15 @@ func (g *startGate) booked(process uint64, b shard.Booking, modelOf func(definit
 		return false
 	}
 	now := g.runtime.Now()
-	c := p.crowdAt(b.Due)
+	c := p.hotSpotAt(b.Due)
 	switch {
 	case c == nil:
 	case p.models[b.Definition] == nil && modelOf(b.Definition) != nil:
 		p.models[b.Definition] = modelOf(b.Definition)
-		c.graceEnds = now + crowdGrace
-	case now >= c.graceEnds && now >= p.heldUntil:
-		p.heldUntil = now + c.nextHold
-		c.nextHold = min(2*c.nextHold, maxHold)
+		c.graceEnds = now + hotSpotGrace
+	case now >= c.graceEnds && now >= p.closedUntil:
+		p.closedUntil = now + c.nextClosure
+		c.nextClosure = min(2*c.nextClosure, maxClosure)
 	}
 	return c != nil
 }
@@ -132,19 +132,19 @@ func (g *startGate) reserve(process, definition uint64, command []byte) (release
 	defer g.mu.Unlock()
 	now := g.runtime.Now()
 	p := cmp.Or(g.processes[process], new(gatedProcess))
-	model, doubtedUntil := g.countedModel(definition)
+	model, suspectUntil := g.countedModel(definition)
 	model = cmp.Or(model, p.models[definition])
 	switch {
-	case now < p.heldUntil:
+	case now < p.closedUntil:
 		return nil, false
 	case model == nil:
 		return nil, true
 	case !g.budget.allows(process, now):
-		return nil, now >= max(p.suspectUntil, doubtedUntil)
+		return nil, now >= max(p.suspectUntil, suspectUntil)
 	}
 	timers, work := preview(model, command, g.runtime.Wall().UnixMilli())
 	defer func() { g.budget.charge(process, work, now) }()
-	if slices.ContainsFunc(timers, p.crowdsOut) {
+	if slices.ContainsFunc(timers, p.isInHotSpot) {
 		p.suspectUntil = now + suspectFor
 		return nil, false
 	}

@@ -77,7 +77,7 @@ func (r *sweepReader) hasRoom() bool {
 }
 
 // A sweepTrail is the first row that a sweep reads, and the latest that it has led to.
-type sweepTrail struct{ origin, row []byte }
+type sweepTrail struct{ first, row []byte }
 
 // follow reads the latest rows of some trails, and then those that they lead to. Many trails share a segment.
 func (r *sweepReader) follow(g *sweepGroup, trails []sweepTrail) {
@@ -102,8 +102,8 @@ func (r *sweepReader) follow(g *sweepGroup, trails []sweepTrail) {
 			if !r.isAtHand(t.row) {
 				continue
 			}
-			if next := r.shard.SweptWith(t.origin, t.row); next != nil {
-				further = append(further, sweepTrail{t.origin, next})
+			if next := r.shard.SweptWith(t.first, t.row); next != nil {
+				further = append(further, sweepTrail{t.first, next})
 			}
 		}
 		if len(further) > 0 {

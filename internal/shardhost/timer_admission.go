@@ -17,17 +17,17 @@ const (
 	reviewSpan = 8 * time.Second
 	// There is a review whenever one part in reviewsPerStorm of the largest storm that fits has been booked.
 	reviewsPerStorm = 32
-	// A process is no cause of a crowd unless it has minBookings in it, and one part in minShare of an equal share of
+	// A process is no cause of a crowd unless it has minSamples in it, and one part in minShare of an equal share of
 	// what fits. Its few timers fire on time, because each process has its own flow.
-	minBookings, minShare = 2, 8
-	// However costly their steps are, it takes more than fewestInCrowd bookings to make a crowd. Fewer can meet by chance.
-	fewestInCrowd = 5
-	// A timer that is due up to crowdMargin before or after a crowd counts as part of it.
-	crowdMargin = time.Second
+	minSamples, minShare = 2, 8
+	// However costly their steps are, it takes more than fewestInHotSpot bookings to make a crowd. Fewer can meet by chance.
+	fewestInHotSpot = 5
+	// A timer that is due up to hotSpotMargin before or after a crowd counts as part of it.
+	hotSpotMargin = time.Second
 	// One crowd is reviewed again in each recheckEvery, since its timers may have been cancelled.
 	recheckEvery = time.Second
-	// maxCrowds bounds their memory. One that has been forgotten is found again if it grows.
-	maxCrowds = 4096
+	// maxHotSpots bounds their memory. One that has been forgotten is found again if it grows.
+	maxHotSpots = 4096
 )
 
 // A timerAdmission finds the times at which more timers are due than the shard can fire in time.
@@ -48,22 +48,22 @@ type timerAdmission struct {
 	leader *leaderState
 	// unreviewed is the work that has been booked since the last review.
 	unreviewed int64
-	// crowds has the one first that was reviewed longest ago.
-	crowds    []*crowd
+	// hotSpots has the one first that was reviewed longest ago.
+	hotSpots  []*hotSpot
 	recheckAt time.Duration
 }
 
 // A crowd is the due times at which a process is to set no more timers. They are in Unix milliseconds, and inclusive.
-type crowd struct {
+type hotSpot struct {
 	process     uint64
 	first, last int64
 	// cause is the booking that led to it.
 	cause shard.Booking
 	// The gate keeps these, for the timers that are added to the crowd all the same.
-	graceEnds, nextHold time.Duration
+	graceEnds, nextClosure time.Duration
 }
 
-func (c *crowd) covers(due int64) bool { return c.first <= due && due <= c.last }
+func (c *hotSpot) covers(due int64) bool { return c.first <= due && due <= c.last }
 
 // newTimerAdmission reviews the first booking of the term, which may add to a crowd that an earlier leader knew.
 func newTimerAdmission(l *leaderState) *timerAdmission {
@@ -71,16 +71,16 @@ func newTimerAdmission(l *leaderState) *timerAdmission {
 }
 
 // committed is given the bookings of each commit.
-func (a *timerAdmission) committed(booked []shard.Booking) {
+func (a *timerAdmission) committed(sampled []shard.Booking) {
 	speed := a.speed()
 	if speed == 0 {
 		return
 	}
 	var latest *shard.Booking
-	for n, b := range booked {
-		if !a.leader.gate.booked(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
+	for n, b := range sampled {
+		if !a.leader.gate.sampled(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
 			a.unreviewed += a.firing(b) + a.stepsAfter(b, speed)
-			latest = &booked[n]
+			latest = &sampled[n]
 		}
 	}
 	if latest != nil && a.unreviewed >= workIn(fireWithin, speed)/reviewsPerStorm {
@@ -104,31 +104,31 @@ func (a *timerAdmission) firing(b shard.Booking) int64 {
 
 // stepsAfter returns the work of the steps after them, which cold stores do not slow.
 func (a *timerAdmission) stepsAfter(b shard.Booking, speed int64) int64 {
-	return min(a.leader.foresight.stepsAfter(b), workIn(fireWithin, speed)/fewestInCrowd)
+	return min(a.leader.costEstimator.stepsAfter(b), workIn(fireWithin, speed)/fewestInHotSpot)
 }
 
 func workIn(span time.Duration, speed int64) int64 { return speed * span.Milliseconds() / 1000 }
 
-func (a *timerAdmission) add(c *crowd) {
-	if len(a.crowds) == maxCrowds {
-		a.leader.gate.remove(a.crowds[0])
-		a.crowds = a.crowds[1:]
+func (a *timerAdmission) add(c *hotSpot) {
+	if len(a.hotSpots) == maxHotSpots {
+		a.leader.gate.remove(a.hotSpots[0])
+		a.hotSpots = a.hotSpots[1:]
 	}
-	a.crowds = append(a.crowds, c)
+	a.hotSpots = append(a.hotSpots, c)
 	a.leader.gate.add(c, a.leader.shard.CachedModel(c.cause.Definition))
 }
 
 // tick drops the crowds that have passed or have thinned out.
 func (a *timerAdmission) tick(now time.Duration) {
-	if len(a.crowds) == 0 || now < a.recheckAt {
+	if len(a.hotSpots) == 0 || now < a.recheckAt {
 		return
 	}
 	a.recheckAt = now + recheckEvery
-	oldest := a.crowds[0]
-	a.crowds = append(a.crowds[1:], oldest)
+	oldest := a.hotSpots[0]
+	a.hotSpots = append(a.hotSpots[1:], oldest)
 	thinned := a.review(oldest.cause, a.speed()) == nil
 	passed := a.leader.env.Now()
-	a.crowds = slices.DeleteFunc(a.crowds, func(c *crowd) bool {
+	a.hotSpots = slices.DeleteFunc(a.hotSpots, func(c *hotSpot) bool {
 		gone := c.last < passed || c == oldest && thinned
 		if gone {
 			a.leader.gate.remove(c)
@@ -138,22 +138,22 @@ func (a *timerAdmission) tick(now time.Duration) {
 }
 
 // review returns the crowd that a booking is part of, or nil.
-func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
+func (a *timerAdmission) review(cause shard.Booking, speed int64) *hotSpot {
 	process := a.leader.processOf(cause.Definition)
-	var found *crowd
+	var found *hotSpot
 	var period busyPeriod
-	isCostly := a.leader.foresight.stepsAfter(cause) >= costlyStep*shard.TimersPerBooking
+	isCostly := a.leader.costEstimator.stepsAfter(cause) >= costlyStep*shard.TimersPerBooking
 	endPeriod := func() {
-		c := &crowd{process: process, first: period.first - crowdMargin.Milliseconds(), last: period.lastUnfit + crowdMargin.Milliseconds(), cause: cause}
+		c := &hotSpot{process: process, first: period.first - hotSpotMargin.Milliseconds(), last: period.lastUnfit + hotSpotMargin.Milliseconds(), cause: cause}
 		if period.lastUnfit != 0 && c.covers(cause.Due) && a.hasPartIn(process, &period, speed) {
 			found = c
 		}
 	}
 	from := max(cause.Due-reviewSpan.Milliseconds(), a.leader.shard.Passed()-fireWithin.Milliseconds())
 	a.leader.shard.VisitBookings(from, cause.Due+reviewSpan.Milliseconds(), func(b shard.Booking) {
-		if period.bookings == nil || b.Due > period.doneAt(speed) {
+		if period.samples == nil || b.Due > period.doneAt(speed) {
 			endPeriod()
-			period = busyPeriod{first: b.Due, bookings: map[uint64]booked{}}
+			period = busyPeriod{first: b.Due, samples: map[uint64]sampled{}}
 		}
 		b.Work = a.firing(b)
 		if steps := a.stepsAfter(b, speed); steps > 0 && (isCostly || a.leader.processOf(b.Definition) == process) {
@@ -166,16 +166,16 @@ func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
 }
 
 func (a *timerAdmission) hasPartIn(process uint64, period *busyPeriod, speed int64) bool {
-	var own booked
+	var own sampled
 	processes := map[uint64]bool{}
-	for definition, b := range period.bookings {
+	for definition, b := range period.samples {
 		of := a.leader.processOf(definition)
 		processes[of] = true
 		if of == process {
-			own = booked{own.count + b.count, own.work + b.work}
+			own = sampled{own.count + b.count, own.work + b.work}
 		}
 	}
-	return own.count >= minBookings && own.work >= workIn(fireWithin, speed)/int64(minShare*len(processes))
+	return own.count >= minSamples && own.work >= workIn(fireWithin, speed)/int64(minShare*len(processes))
 }
 
 // A busyPeriod is a run of bookings, each of which is due before those ahead of it have fired.
@@ -183,18 +183,18 @@ type busyPeriod struct {
 	first, work int64
 	// lastUnfit is the latest due time at which a timer would not fit, or zero if all do.
 	lastUnfit int64
-	// bookings is by definition.
-	bookings map[uint64]booked
+	// samples is by definition.
+	samples map[uint64]sampled
 }
 
-type booked struct{ count, work int64 }
+type sampled struct{ count, work int64 }
 
 func (p *busyPeriod) doneAt(speed int64) int64 { return p.first + p.work*1000/speed }
 
 func (p *busyPeriod) add(b shard.Booking, speed int64) {
 	p.work += b.Work
-	before := p.bookings[b.Definition]
-	p.bookings[b.Definition] = booked{before.count + 1, before.work + b.Work}
+	before := p.samples[b.Definition]
+	p.samples[b.Definition] = sampled{before.count + 1, before.work + b.Work}
 	if fitsFrom := p.doneAt(speed) - fireWithin.Milliseconds(); fitsFrom > b.Due {
 		p.lastUnfit = fitsFrom
 	}

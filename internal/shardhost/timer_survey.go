@@ -5,9 +5,9 @@ import (
 )
 
 const (
-	// A survey looks surveySpan ahead, at surveyRows rows in each tick, and the next begins surveyPause after its end.
-	surveySpan, surveyPause = 5 * time.Minute, 5 * time.Second
-	surveyRows              = 4096
+	// A survey looks scanSpan ahead, at scanRows rows in each tick, and the next begins scanPause after its end.
+	scanSpan, scanPause = 5 * time.Minute, 5 * time.Second
+	scanRows            = 4096
 	// fewColdTimers can be read at the usual pace in a small part of readAheadBy.
 	fewColdTimers = 8192
 	// So many timers in each second can be read as they come, however long that goes on.
@@ -16,8 +16,8 @@ const (
 	earlyRowTime = readStep / earlyRowsPerStep * 3 / 2
 )
 
-// A timerSurvey counts the timers of the next minutes whose instances are cold, to find out how early reading has to begin.
-type timerSurvey struct {
+// A coldTimerScan counts the timers of the next minutes whose instances are cold, to find out how early reading has to begin.
+type coldTimerScan struct {
 	leader *leaderState
 	// horizon is the time before which timers are to be read now, in order for all to be read in time.
 	horizon int64
@@ -34,13 +34,13 @@ type timerSurvey struct {
 }
 
 // advance does one tick's part of the survey.
-func (v *timerSurvey) advance() {
+func (v *coldTimerScan) advance() {
 	now := v.leader.Runtime.Now()
 	if now < v.nextAt {
 		return
 	}
 	if v.cold == nil {
-		v.cold = make([]int, surveySpan/time.Second)
+		v.cold = make([]int, scanSpan/time.Second)
 		v.from = v.leader.env.Now() + readAheadBy.Milliseconds()
 		v.process = 0
 		v.cursor = nil
@@ -49,17 +49,17 @@ func (v *timerSurvey) advance() {
 	v.plan()
 	if finished {
 		v.cold = nil
-		v.nextAt = now + surveyPause
+		v.nextAt = now + scanPause
 	}
 }
 
 // count reports whether it has come to the end of the last queue.
-func (v *timerSurvey) count() (finished bool) {
+func (v *coldTimerScan) count() (finished bool) {
 	s := v.leader.shard
 	rows := v.leader.env.Store()
-	until := v.from + surveySpan.Milliseconds()
+	until := v.from + scanSpan.Milliseconds()
 	scans := readAheadQueues
-	left := surveyRows
+	left := scanRows
 	for _, q := range s.TimerQueues() {
 		if q.Process < v.process || q.Next >= until || q.OfPauses() {
 			continue
@@ -86,7 +86,7 @@ func (v *timerSurvey) count() (finished bool) {
 }
 
 // plan moves the horizon beyond each second whose timers, with all before them, cannot wait for the next survey.
-func (v *timerSurvey) plan() {
+func (v *coldTimerScan) plan() {
 	now := v.leader.env.Now()
 	total := 0
 	for second, count := range v.cold {
@@ -95,7 +95,7 @@ func (v *timerSurvey) plan() {
 		}
 		total += count
 		due := v.from + int64(second)*1000
-		needed := readAheadBy + surveyPause + time.Duration(total)*earlyRowTime
+		needed := readAheadBy + scanPause + time.Duration(total)*earlyRowTime
 		if total > fewColdTimers && due-now < needed.Milliseconds() {
 			v.horizon = max(v.horizon, due+1000)
 			v.found = true
@@ -104,7 +104,7 @@ func (v *timerSurvey) plan() {
 }
 
 // isNew reports whether cold instances have been found before the horizon since it was last called.
-func (v *timerSurvey) isNew() bool {
+func (v *coldTimerScan) isNew() bool {
 	found := v.found
 	v.found = false
 	return found
