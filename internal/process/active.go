@@ -38,8 +38,8 @@ func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
 	}
 }
 
-// Holder returns the element that owns the wait. The wait closes when that element ends.
-func (w *Wait) Holder() ActiveElement { return ActiveElement{w.token} }
+// Owner returns the element that owns the wait. The wait closes when that element ends.
+func (w *Wait) Owner() ActiveElement { return ActiveElement{w.token} }
 
 // Job returns the element's job, which must exist, without its instance and its variables.
 func (a ActiveElement) Job() *api.Job { return a.token.describeJob() }

@@ -75,7 +75,7 @@ func TestEachInputThatWasNotMappedHasAnIncidentThoughItsPathWasDeferred(t *testi
 		repair := new(api.Modify)
 		var holder uint64
 		for _, token := range h.live.tokens {
-			if token.holdsPaths() {
+			if token.isPlaceholder() {
 				holder = token.incident.key
 			} else if token.incident != nil {
 				repair.Terminate = append(repair.Terminate, &api.Termination{ElementInstanceKey: token.key})

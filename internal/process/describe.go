@@ -32,14 +32,14 @@ func (inst *Instance) PackedJob(jobKey uint64, fetch []string) *api.Job {
 	described.Tags = inst.Tags()
 	described.LeaseToken = t.job.terms.orNone().LeaseToken
 	described.StoredLeaseEnd = t.job.terms.orNone().LeaseEnd
-	held := t.held
+	pendingResult := t.pendingResult
 	if t.listeners.stage == endingProcess {
 		t = &inst.root
 	}
-	if held != nil {
+	if pendingResult != nil {
 		// A listener also sees the result that is not written yet, or what keepForEndListener has kept.
 		t = &token{parent: t}
-		t.variables.set(held)
+		t.variables.set(pendingResult)
 	}
 	if !inst.root.variables.canJoin() {
 		inst.root.variables.countScans(scansOfJob)
@@ -129,7 +129,7 @@ func (t *token) visiblePacked() variables.Packed {
 	if t.parent == nil {
 		return t.variables.packedDocument()
 	}
-	if t.variables.empty() && t.overtaken == nil {
+	if t.variables.empty() && t.shadowing == nil {
 		return t.parent.visiblePacked()
 	}
 	var merged store
@@ -202,7 +202,7 @@ func (s Summary) View(key uint64) *api.View {
 func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.CountElements(), Joins: inst.describeJoins()}
-	described.Standing = inst.describeStanding()
+	described.Standing = inst.describeIdleTokens()
 	for _, w := range inst.waits {
 		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.

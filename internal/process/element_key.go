@@ -56,7 +56,7 @@ func (r *Runner) replacesComputedKey(e *event) bool {
 		return false
 	}
 	t := inst.newestToken()
-	if t.id != inst.Version || t.key != 0 || !r.host.PredatesSetback(inst.Key) {
+	if t.id != inst.Version || t.key != 0 || !r.host.PredatesRollback(inst.Key) {
 		return false
 	}
 	inst.takeOwnKey(t, r.withOwnKey(t, e))
@@ -66,7 +66,7 @@ func (r *Runner) replacesComputedKey(e *event) bool {
 // ownKey returns a new key for the message subscription or the evaluation that an event records, if the instance has been set back.
 // Otherwise it returns zero, and clients get a key that is computed from the event's version.
 func (r *Runner) ownKey(kind eventKind) uint64 {
-	if kind != messageWaitOpened && kind != decisionEvaluated && kind != decisionFailed || !r.host.PredatesSetback(r.inst.Key) {
+	if kind != messageWaitOpened && kind != decisionEvaluated && kind != decisionFailed || !r.host.PredatesRollback(r.inst.Key) {
 		return 0
 	}
 	return r.host.NewKey(keys.Slot(r.inst.Key))

@@ -24,33 +24,33 @@ func calledBy(t *testing.T, model string, caller Caller) *harness {
 
 func TestOnlyTheCallsInTheOutermostParallelItemsSpread(t *testing.T) {
 	const items = "; each x =[1]"
-	member := Caller{Instance: testParent, Family: 7}
+	member := Caller{Instance: testParent, CallTree: 7}
 	for name, c := range map[string]struct {
-		clauses string
-		caller  Caller
-		family  uint64
-		inItem  bool
-		items   int
+		clauses  string
+		caller   Caller
+		callTree uint64
+		inItem   bool
+		items    int
 	}{
-		"a plain call":                 {family: testKey},
-		"a member's call":              {caller: member, family: 7},
-		"a sequential item":            {clauses: items + "; sequential", family: testKey},
+		"a plain call":                 {callTree: testKey},
+		"a member's call":              {caller: member, callTree: 7},
+		"a sequential item":            {clauses: items + "; sequential", callTree: testKey},
 		"a parallel item":              {clauses: items, inItem: true},
 		"a member's item":              {clauses: items, caller: member, inItem: true},
-		"an item with a deadline":      {clauses: items + "\nlate: boundaryEvent; on call; duration PT1S", family: testKey, items: 1},
+		"an item with a deadline":      {clauses: items + "\nlate: boundaryEvent; on call; duration PT1S", callTree: testKey, items: 1},
 		"an item with a reminder":      {clauses: items + "\nlate: boundaryEvent; on call; duration PT1S; non-interrupting", inItem: true},
-		"an item below a deadline":     {clauses: items, caller: Caller{Instance: testParent, Family: 7, HasDeadline: true, Path: "12345678"}, family: 7, items: 2},
-		"an item of a spread child":    {clauses: items, caller: Caller{Instance: testParent, InItem: true}, family: testKey, inItem: true, items: 1},
-		"an item below a spread child": {clauses: items, caller: Caller{Instance: testParent, Family: 7, InItem: true}, family: 7, inItem: true, items: 1},
-		"an item of version 1's child": {clauses: items, caller: Caller{Instance: testParent}, family: testKey, inItem: true, items: 1},
+		"an item below a deadline":     {clauses: items, caller: Caller{Instance: testParent, CallTree: 7, HasDeadline: true, Path: "12345678"}, callTree: 7, items: 2},
+		"an item of a spread child":    {clauses: items, caller: Caller{Instance: testParent, InItem: true}, callTree: testKey, inItem: true, items: 1},
+		"an item below a spread child": {clauses: items, caller: Caller{Instance: testParent, CallTree: 7, InItem: true}, callTree: 7, inItem: true, items: 1},
+		"an item of version 1's child": {clauses: items, caller: Caller{Instance: testParent}, callTree: testKey, inItem: true, items: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := calledBy(t, "call: callActivity; call q"+c.clauses+"\nstart -> call", c.caller)
 			require.Equal(t, c.caller, h.restore(h.replayed.Snapshot()).Caller)
 			w := h.waitAt("call")
 			child, _, _ := h.runner.Call(h.live, w)
-			require.Equal(t, []any{c.family, c.inItem, 8 * c.items}, []any{child.Family, child.InItem, len(child.Path)})
-			require.Equal(t, c.family != 0, h.restore(h.live.Snapshot()).Wait(w.ID).InFamily)
+			require.Equal(t, []any{c.callTree, c.inItem, 8 * c.items}, []any{child.CallTree, child.InItem, len(child.Path)})
+			require.Equal(t, c.callTree != 0, h.restore(h.live.Snapshot()).Wait(w.ID).InCallTree)
 		})
 	}
 }
@@ -63,7 +63,7 @@ outer: subProcess; each x =[1,2]
   inner-start -> inner
 start -> outer`
 	for above, distinct := range map[string]int{"": 4, "12345678": 4, strings.Repeat("12345678", 3): 2} {
-		h := calledBy(t, model, Caller{Instance: testParent, Family: testParent, Path: above})
+		h := calledBy(t, model, Caller{Instance: testParent, CallTree: testParent, Path: above})
 		first := h.live.PathOf(h.waitAt("late"))
 		require.Equal(t, above, first[:len(first)-8])
 		paths := map[string]bool{}

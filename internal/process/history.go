@@ -22,8 +22,8 @@ type Record struct {
 	Name string
 	// Item lacks its place and its instance.
 	Item *api.Item
-	// Holder is the element of a scope, a user task or an open job, as it was when that ended or as it is now.
-	Holder ActiveElement
+	// Owner is the element of a scope, a user task or an open job, as it was when that ended or as it is now.
+	Owner ActiveElement
 	// EndVersion is that of the event which ended a scope, or zero.
 	EndVersion uint64
 	// task is the ID of a decision instance's token, and laterNow is what Runner.laterNow was at its evaluation.
@@ -31,8 +31,8 @@ type Record struct {
 	laterNow int64
 }
 
-// HasHolder reports whether Holder is set.
-func (r *Record) HasHolder() bool { return r.Holder.token != nil }
+// HasOwner reports whether Holder is set.
+func (r *Record) HasOwner() bool { return r.Owner.token != nil }
 
 // IsIrregular reports whether the instance has had an incident or a migration. Its model alone then does not
 // tell what its history can hold.
@@ -45,7 +45,7 @@ func (inst *Instance) HadIncident() bool { return inst.hadIncident }
 func (inst *Instance) WasMigrated() bool { return len(inst.migrations) > 0 }
 
 // A moment is an event that has just been folded.
-type moment struct {
+type foldedEvent struct {
 	*event
 	time int64
 	// token is the event's subject if that is a token. If the event has removed it, it is a copy.
@@ -55,7 +55,9 @@ type moment struct {
 	taken  []arrival
 }
 
-func (m *moment) endsElement() bool { return m.kind == elementCompleted || m.kind == elementTerminated }
+func (m *foldedEvent) endsElement() bool {
+	return m.kind == elementCompleted || m.kind == elementTerminated
+}
 
 // A recorder gathers one kind of record.
 type recorder struct {
@@ -74,11 +76,11 @@ type recorder struct {
 // recordings says for each kind of search how to note an event, and how to complete a record that is still
 // open at the journal's end, if that is needed.
 var recordings = map[api.Search_Kind]struct {
-	note     func(*recorder, *moment)
+	note     func(*recorder, *foldedEvent)
 	complete func(*recorder, uint64, *Record)
 }{
 	api.Search_ELEMENTS:              {(*recorder).noteElement, (*recorder).completeElement},
-	api.Search_VARIABLES:             {(*recorder).noteScope, (*recorder).completeHolder},
+	api.Search_VARIABLES:             {(*recorder).noteScope, (*recorder).completeOwner},
 	api.Search_INCIDENTS:             {(*recorder).noteIncident, (*recorder).completeIncident},
 	api.Search_USER_TASKS:            {(*recorder).noteTask, (*recorder).completeTask},
 	api.Search_JOBS:                  {(*recorder).noteJob, (*recorder).completeJob},
@@ -109,16 +111,16 @@ func (inst *Instance) History(kind api.Search_Kind, journal [][]byte) ([]*Record
 	return r.records, nil
 }
 
-func (r *recorder) replay(steps []byte, note func(*recorder, *moment)) error {
+func (r *recorder) replay(steps []byte, note func(*recorder, *foldedEvent)) error {
 	inst := r.inst
 	c := inst.cursor(steps, inst.Version+1)
-	var m moment
+	var m foldedEvent
 	var removed token
 	for inst.Version < r.until && c.more() {
 		if err := c.advance(); err != nil {
 			return err
 		}
-		m = moment{event: &c.event, time: c.at.time, token: inst.token(c.event.subject)}
+		m = foldedEvent{event: &c.event, time: c.at.time, token: inst.token(c.event.subject)}
 		if m.endsElement() && m.token != nil {
 			removed = *m.token
 			removed.key = removed.shownKey() // Its parent may be removed too.
@@ -155,11 +157,11 @@ func (r *recorder) created() *token {
 // frozen returns an element as it is now. A token's memory is used again once it has been removed.
 func frozen(t *token) ActiveElement { return ActiveElement{new(*t)} }
 
-func (r *recorder) completeHolder(id uint64, record *Record) {
-	record.Holder = ActiveElement{r.inst.token(id)}
+func (r *recorder) completeOwner(id uint64, record *Record) {
+	record.Owner = ActiveElement{r.inst.token(id)}
 }
 
-func (r *recorder) noteElement(m *moment) {
+func (r *recorder) noteElement(m *foldedEvent) {
 	if t := r.created(); t != nil {
 		r.open[t.id] = r.add(t.id, &api.Item{Element: &api.ElementInstance{StartedAt: m.time}})
 	}
@@ -187,7 +189,7 @@ func describeElement(record *Record, t *token, state string) {
 	record.Item.State = state
 }
 
-func (r *recorder) noteScope(m *moment) {
+func (r *recorder) noteScope(m *foldedEvent) {
 	if m.kind == instanceStarted {
 		r.open[0] = r.add(0, nil)
 	}
@@ -195,7 +197,7 @@ func (r *recorder) noteScope(m *moment) {
 		r.open[t.id] = r.add(t.id, nil)
 	}
 	if m.endsElement() {
-		r.open[m.subject].Holder = frozen(m.token)
+		r.open[m.subject].Owner = frozen(m.token)
 		r.open[m.subject].EndVersion = r.inst.Version
 		delete(r.open, m.subject)
 	}
@@ -204,7 +206,7 @@ func (r *recorder) noteScope(m *moment) {
 // IncidentName returns the name that orders the incidents of one element.
 func IncidentName(key uint64) string { return fmt.Sprintf("%020d", key) }
 
-func (r *recorder) noteIncident(m *moment) {
+func (r *recorder) noteIncident(m *foldedEvent) {
 	if m.kind == incidentRaised {
 		record := r.add(m.subject, &api.Item{Element: ActiveElement{m.token}.Describe(), State: "RESOLVED"})
 		record.Name = IncidentName(m.key)
@@ -219,7 +221,7 @@ func (r *recorder) completeIncident(id uint64, record *Record) {
 	}
 }
 
-func (r *recorder) noteTask(m *moment) {
+func (r *recorder) noteTask(m *foldedEvent) {
 	switch m.kind {
 	case userTaskCreating, userTaskCreated:
 		if r.open[m.subject] == nil {
@@ -229,13 +231,13 @@ func (r *recorder) noteTask(m *moment) {
 		record := r.open[m.subject]
 		delete(r.open, m.subject)
 		record.Item = ItemOfTask(describeTask(m.text, r.inst.Key, m.element, m.key))
-		record.Holder = frozen(m.token)
+		record.Owner = frozen(m.token)
 	}
 }
 
 func (r *recorder) completeTask(id uint64, record *Record) {
-	r.completeHolder(id, record)
-	record.Item = ItemOfTask(r.inst.UserTask(record.Holder.Key()))
+	r.completeOwner(id, record)
+	record.Item = ItemOfTask(r.inst.UserTask(record.Owner.Key()))
 }
 
 // ItemOfTask returns a user task as a search finds it.
@@ -243,7 +245,7 @@ func ItemOfTask(task *api.UserTask) *api.Item {
 	return &api.Item{UserTask: task, State: task.State.String(), EndedAt: task.EndedAt}
 }
 
-func (r *recorder) noteJob(m *moment) {
+func (r *recorder) noteJob(m *foldedEvent) {
 	record := r.open[m.subject]
 	switch {
 	case m.kind == jobCreated || m.kind == listenerJobCreated:
@@ -261,7 +263,7 @@ func (r *recorder) noteJob(m *moment) {
 	}
 }
 
-func createdJob(m *moment) *api.Item {
+func createdJob(m *foldedEvent) *api.Item {
 	t := m.token
 	at := t.listeners.stage
 	// These are the element's headers, which all its jobs share. Only an open job shows those that are made for it.
@@ -279,7 +281,7 @@ func createdJob(m *moment) *api.Item {
 	}
 }
 
-func updateJob(item *api.Item, m *moment) {
+func updateJob(item *api.Item, m *foldedEvent) {
 	item.Wait.Since = m.time
 	switch m.kind {
 	case jobCompleted:
@@ -318,7 +320,7 @@ func cancelJob(record *Record, now int64) {
 
 func (r *recorder) completeJob(id uint64, record *Record) {
 	if t := r.inst.token(id); t.job.key == record.Item.Wait.Key {
-		record.Holder = ActiveElement{t}
+		record.Owner = ActiveElement{t}
 		record.Item.Wait.ElementId = t.element.ID
 	} else {
 		cancelJob(record, record.Item.Wait.Since) // An event subprocess has taken its ad-hoc subprocess over.
@@ -332,7 +334,7 @@ func (w *Wait) JobRank() uint64 { return w.token.job.created }
 func ItemOfJob(w *Wait, eventAt func(version uint64) *api.Event) *api.Item {
 	j := w.token.job
 	item := ItemOfWait(w)
-	item.Job = w.Holder().Job()
+	item.Job = w.Owner().Job()
 	progress := &api.JobProgress{CreatedAt: w.OpenedAt}
 	item.JobProgress = progress
 	if j.created != w.ID {
@@ -370,7 +372,7 @@ func ItemOfWait(w *Wait) *api.Item {
 	return item
 }
 
-func (r *recorder) noteSubscription(m *moment) {
+func (r *recorder) noteSubscription(m *foldedEvent) {
 	if m.kind == messageWaitOpened {
 		r.open[r.inst.Version] = r.add(r.inst.Version, nil)
 	}
@@ -412,7 +414,7 @@ func (r *recorder) completeSubscription(id uint64, record *Record) {
 }
 
 // noteCorrelation leaves out the messages that were sent to the instance's key, which have no key of their own.
-func (r *recorder) noteCorrelation(m *moment) {
+func (r *recorder) noteCorrelation(m *foldedEvent) {
 	if m.kind != messageReceived || m.key == 0 {
 		return
 	}
@@ -430,7 +432,7 @@ func (r *recorder) noteCorrelation(m *moment) {
 }
 
 // noteDecision gives an item only the decision's key and id, and the key of its file.
-func (r *recorder) noteDecision(m *moment) {
+func (r *recorder) noteDecision(m *foldedEvent) {
 	if m.kind == incidentRaised && r.open[m.subject] != nil {
 		record := r.open[m.subject]
 		delete(r.open, m.subject)
@@ -457,7 +459,7 @@ func (r *recorder) noteDecision(m *moment) {
 	}
 }
 
-func (r *recorder) noteFlows(m *moment) {
+func (r *recorder) noteFlows(m *foldedEvent) {
 	for _, a := range m.taken {
 		r.addFlow(a.flow.ID)
 	}

@@ -39,7 +39,7 @@ func (h *harness) checkHistory() {
 	}
 	scopes, _ := history(api.Search_VARIABLES)
 	require.Len(h.t, scopes, len(elements)+1)
-	require.False(h.t, slices.ContainsFunc(scopes, func(r *Record) bool { return !r.HasHolder() || r.Holder.Version() != r.Rank }))
+	require.False(h.t, slices.ContainsFunc(scopes, func(r *Record) bool { return !r.HasOwner() || r.Owner.Version() != r.Rank }))
 
 	incidents, states := history(api.Search_INCIDENTS)
 	require.Len(h.t, incidents, times("INCIDENT_RAISED"))

@@ -79,7 +79,7 @@ func (inst *Instance) interrupt(scope *token) {
 		}
 	}
 	if scope.element.AdHoc != nil {
-		inst.dismissWorker(scope)
+		inst.dropAdHocJob(scope)
 	}
 }
 
@@ -210,8 +210,8 @@ func (inst *Instance) applyPath(path *token, element *bpmn.Element, to destinati
 	return true
 }
 
-// dismissWorker drops the job of a subprocess that is to complete, in whatever state the job is.
-func (inst *Instance) dismissWorker(subprocess *token) {
+// dropAdHocJob drops the job of a subprocess that is to complete, in whatever state the job is.
+func (inst *Instance) dropAdHocJob(subprocess *token) {
 	if w := subprocess.waitFor(ParentWait); w != nil {
 		inst.closeWait(w)
 	}
@@ -295,7 +295,7 @@ func applyToCondition(w *Wait, e *event) bool {
 		return false
 	}
 	w.deferred = e.kind == conditionDeferred
-	w.held = w.deferred && e.number&checkIsHeld != 0
+	w.wasMet = w.deferred && e.number&checkWasMet != 0
 	w.endsScope = w.deferred && (w.endsScope || e.number&checkEndsScope != 0)
 	return true
 }
@@ -310,7 +310,7 @@ func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
 	}
 	if at.isLeaving() {
 		inst.holdUpLeaving(t)
-		inst.put(t, toHeld, nil) // The result has been written by now.
+		inst.put(t, toPendingResult, nil) // The result has been written by now.
 	}
 	if at == endingProcess {
 		inst.interrupt(t.parent)
@@ -334,22 +334,22 @@ func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 	case userTaskCreated, userTaskCreating:
 		if w := t.waitFor(FormWait); w != nil {
 			inst.closeWait(w)
-			inst.put(t, toHeld, nil)
+			inst.put(t, toPendingResult, nil)
 		}
 		if t.waitFor(UserTaskWait) == nil {
 			inst.takeOwnKey(t, e)
 			inst.openWait(t, UserTaskWait, e, now)
 		}
 	case userTaskCompleting:
-		inst.put(t, toHeld, e.variables)
+		inst.put(t, toPendingResult, e.variables)
 	case userTaskCanceling:
-		inst.put(t, toHeld, nil)
+		inst.put(t, toPendingResult, nil)
 		inst.openWait(t, UserTaskWait, e, now) // The termination has closed all its waits.
 	case userTaskDenied:
-		inst.put(t, toHeld, nil)
+		inst.put(t, toPendingResult, nil)
 	case userTaskCompleted, userTaskCanceled:
 		inst.setTask(t, "")
-		inst.put(t, toHeld, nil)
+		inst.put(t, toPendingResult, nil)
 		inst.applyResult(t, e.destination, e.variables)
 	}
 	t.listeners = listenerProgress{stage: stageAfter[e.kind]}
@@ -381,7 +381,7 @@ func (inst *Instance) applyOwnValues(scope *token, doc []byte) {
 	if len(doc) == 0 {
 		return
 	}
-	o := scope.ensureOvertaken()
+	o := scope.ensureShadowing()
 	inst.localBytes += len(doc) - len(o.values)
 	o.values = doc
 	o.since = inst.Version

@@ -55,7 +55,7 @@ func (inst *Instance) applyResolution(t *token) {
 	if t.isStopped() && t.parent.spawns() {
 		inst.queueChild(t.parent)
 	}
-	if t.holdsPaths() {
+	if t.isPlaceholder() {
 		inst.resuming = append(inst.resuming, t.id)
 	}
 	inst.setIncident(t, nil)

@@ -169,7 +169,7 @@ func (inst *Instance) applyToBacklog(e *event) bool {
 	case variablesPostponed:
 		inst.backlog.add(postponed{version: inst.Version, token: t.id, doc: e.variables, destination: toBacklog})
 	case variablesKept:
-		inst.put(t, toHeld, e.variables)
+		inst.put(t, toPendingResult, e.variables)
 	case interruptionPostponed:
 		return inst.applyPostponedInterruption(t, e)
 	case messageReturned:

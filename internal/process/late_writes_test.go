@@ -150,8 +150,8 @@ func TestTheLastWriteInAScopeTriggersAnOlderEventBesideItFirst(t *testing.T) {
 	require.Equal(t, []string{"claim"}, h.jobTypes())
 }
 
-// overtakenByAResult returns an instance in which a result has overwritten a second message during that one's start listener.
-func overtakenByAResult(t *testing.T, mapping, path string) *harness {
+// overwrittenByAResult returns an instance in which a result has overwritten a second message during that one's start listener.
+func overwrittenByAResult(t *testing.T, mapping, path string) *harness {
 	h, _ := started(t, "notes: eventSubProcess; listen start audit"+mapping+"\n  told: startEvent; message m k; non-interrupting\n"+
 		"  handle: serviceTask; job handle\n  told -> handle\n"+path+"work: userTask; with userTask\nstart -> work", "")
 	h.must(send("m", `{"status":"one"}`))
@@ -164,7 +164,7 @@ func overtakenByAResult(t *testing.T, mapping, path string) *harness {
 
 func TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult(t *testing.T) {
 	for _, mapping := range []string{"", "; input q =1"} {
-		h := overtakenByAResult(t, mapping, "")
+		h := overwrittenByAResult(t, mapping, "")
 		require.JSONEq(t, `{"status":"handled"}`, string(h.live.Variables(nil)))
 		job := h.waitAt("handle").Key
 		require.Contains(t, string(h.live.Job(job, nil).Variables), `"status":"two"`)
@@ -176,7 +176,7 @@ func TestAStartListenerBringsNoMessageBackOverAnEarlierPathsResult(t *testing.T)
 
 func TestAPathSeesItsOwnMessageOnlyUntilTheVariableIsWritten(t *testing.T) {
 	for _, doc := range []string{`{"status":"handled"}`, `{"status":"corrected"}`} {
-		h := overtakenByAResult(t, "", "  seen: boundaryEvent; on handle; when =status != \"one\" and status != \"two\"; non-interrupting\n")
+		h := overwrittenByAResult(t, "", "  seen: boundaryEvent; on handle; when =status != \"one\" and status != \"two\"; non-interrupting\n")
 		h.runner.TakeTally()
 		h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: h.live.Key, Variables: []byte(doc)}))
 		require.JSONEq(t, doc, string(h.live.Job(h.waitAt("handle").Key, nil).Variables))

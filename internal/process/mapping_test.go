@@ -42,7 +42,7 @@ func TestResolvingAnIncidentMapsTheInputsFromWhatTheyWere(t *testing.T) {
 	}
 }
 
-func TestMappingsThatAMigrationAddsReadAHeldResult(t *testing.T) {
+func TestMappingsThatAMigrationAddsReadAPendingResult(t *testing.T) {
 	const model = "news: intermediateCatchEvent; signal s%s\nstart -> news -> end"
 	h, _ := started(t, fmt.Sprintf(model, ""), "")
 	h.targets = []*bpmn.Process{sketch(t, fmt.Sprintf(model, "; output first =substring(e, 1, 1)"))}

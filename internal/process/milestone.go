@@ -29,7 +29,7 @@ const (
 )
 
 // A trail is what one step leaves for the statistics.
-type trail struct {
+type milestoneLog struct {
 	milestones []Milestone
 	// overwrites has, in order, the writes to the root scope that came after a milestone.
 	overwrites []overwrite
@@ -51,14 +51,14 @@ type replacedVariable struct {
 	entry
 }
 
-func (t *trail) reset() {
+func (t *milestoneLog) reset() {
 	clear(t.overwrites)
 	clear(t.replaced)
-	*t = trail{t.milestones[:0], t.overwrites[:0], t.replaced[:0]}
+	*t = milestoneLog{t.milestones[:0], t.overwrites[:0], t.replaced[:0]}
 }
 
 // noteWrite is called just before a document is written to the root's store.
-func (t *trail) noteWrite(s *store, doc []byte) {
+func (t *milestoneLog) noteWrite(s *store, doc []byte) {
 	if t == nil || len(t.milestones) == 0 || len(doc) == 0 {
 		return
 	}
@@ -86,8 +86,8 @@ func (o *overwrite) before(name string) (_ entry, wrote bool) {
 
 // pass leaves out the runs of a multi-instance body, whose items have the same id.
 func (inst *Instance) pass(kind MilestoneKind, e *bpmn.Element, number uint64) {
-	if inst.trail != nil && (e.Kind != bpmn.MultiInstance || kind == IncidentRaised) {
-		inst.trail.milestones = append(inst.trail.milestones, Milestone{kind, uint32(e.Index), inst.DefinitionKey, number})
+	if inst.milestoneLog != nil && (e.Kind != bpmn.MultiInstance || kind == IncidentRaised) {
+		inst.milestoneLog.milestones = append(inst.milestoneLog.milestones, Milestone{kind, uint32(e.Index), inst.DefinitionKey, number})
 	}
 }
 
@@ -102,7 +102,7 @@ func (inst *Instance) passCompletion(t *token) {
 // Milestones returns the time and the milestones of the step that has just been run or replayed. They are
 // valid until the runner's next step.
 func (inst *Instance) Milestones() (time int64, _ []Milestone) {
-	return inst.now, inst.trail.milestones
+	return inst.now, inst.milestoneLog.milestones
 }
 
 // SmallValues yields the values that a variable of the root scope had in that step, the latest first, each with the first
@@ -111,8 +111,8 @@ func (inst *Instance) Milestones() (time int64, _ []Milestone) {
 func (inst *Instance) SmallValues(name string, limit int) iter.Seq2[int, []byte] {
 	return func(yield func(firstMilestone int, value []byte) bool) {
 		e := inst.root.variables.entry(name)
-		next := len(inst.trail.milestones)
-		for _, o := range slices.Backward(inst.trail.overwrites) {
+		next := len(inst.milestoneLog.milestones)
+		for _, o := range slices.Backward(inst.milestoneLog.overwrites) {
 			if before, wrote := o.before(name); wrote {
 				if o.after < next && !yield(o.after, e.upTo(limit)) {
 					return
@@ -144,8 +144,8 @@ func (e entry) upTo(limit int) []byte {
 
 // ReplayEach is like Replay, but calls visit after each step, and stops if that returns false.
 func (inst *Instance) ReplayEach(steps []byte, visit func() bool) error {
-	inst.trail = new(trail)
-	for journal := (reader{data: steps}); journal.more(); inst.trail.reset() {
+	inst.milestoneLog = new(milestoneLog)
+	for journal := (reader{data: steps}); journal.more(); inst.milestoneLog.reset() {
 		from := journal.at
 		journal.bytes()
 		if err := inst.Replay(steps[from:journal.at]); err != nil || !visit() {

@@ -45,11 +45,11 @@ func (inst *Instance) suspectWaits() (suspects []*Wait) {
 	for _, e := range inst.Model.ServedEvents() {
 		isServed[e] = true
 	}
-	type origin struct {
+	type tokenContext struct {
 		model *bpmn.Process
 		now   *bpmn.Element
 	}
-	differs := map[origin]bool{}
+	differs := map[tokenContext]bool{}
 	inst.loadAll()
 	for _, w := range inst.waits {
 		if w.Kind != MessageWait || !isServed[w.element] {
@@ -57,7 +57,7 @@ func (inst *Instance) suspectWaits() (suspects []*Wait) {
 		}
 		isSuspect := api.Bare(w.Name) != w.element.MessageName()
 		for _, model := range inst.modelsThatMayHaveOpened(w) {
-			o := origin{model, w.element}
+			o := tokenContext{model, w.element}
 			if _, isKnown := differs[o]; !isKnown {
 				differs[o] = slices.ContainsFunc(model.Elements, func(e *bpmn.Element) bool { return e.Awaits(o.now.MessageName()) && e.Route() != o.now.Route() })
 			}

@@ -19,7 +19,7 @@ func (inst *Instance) Snapshot() []byte {
 // appendState appends the state with some of its tokens and waits. pages is nil for a snapshot.
 func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
 	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
-		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, inst.past())
+		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, inst.stickyFlags())
 	b = appendBytes(b, inst.options.encode())
 	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
 	b = inst.root.appendScope(b, pages)
@@ -70,8 +70,8 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if c := inst.Caller; c.Instance != 0 {
 		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), c.flags(), c.Top.Instance, c.Top.Wait)
 	}
-	if c := inst.Caller; c.Family != 0 {
-		b = appendBytes(appendNumbers(b, familyMark, c.Family), c.Path)
+	if c := inst.Caller; c.CallTree != 0 {
+		b = appendBytes(appendNumbers(b, callTreeMark, c.CallTree), c.Path)
 	}
 	return b
 }
@@ -86,10 +86,10 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.Key)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ConditionWait {
-			b = appendNumbers(b, bit(w.deferred)+bit(w.held)+4*bit(w.endsScope), 0)
+			b = appendNumbers(b, bit(w.deferred)+bit(w.wasMet)+4*bit(w.endsScope), 0)
 		}
 		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInFamily*bit(w.InFamily)|callIsStuck*bit(w.ChildHasIncident))
+			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInCallTree*bit(w.InCallTree)|callIsStuck*bit(w.ChildHasIncident))
 		}
 	}
 	return b
@@ -100,16 +100,16 @@ const (
 	callerMark = math.MaxUint64 - iota
 	suspensionMark
 	backlogMark
-	earlyMark
+	outOfOrderMark
 	notesMark
 	resumingMark
-	familyMark
+	callTreeMark
 	leavingMark
 	stuckCallsMark
 	turnsMark
 	firedDateMark
 	formerScopeMark
-	overtakenMark
+	shadowingMark
 	taskTurnsMark
 	_
 	droppedMark
@@ -121,7 +121,7 @@ const (
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
-	b = t.appendJobTerms(t.appendOvertaken(t.appendDropped(t.appendUndoLog(b, pages))))
+	b = t.appendJobTerms(t.appendShadowing(t.appendDropped(t.appendUndoLog(b, pages))))
 	for _, d := range t.firedDates {
 		mark := uint64(firedDateMark)
 		if d.isOnlyMoved {
@@ -172,7 +172,7 @@ func (t *token) appendScope(b []byte, pages *pageWriter) []byte {
 
 func (t *token) append(b []byte, pages *pageWriter) []byte {
 	b = appendNumbers(b, t.id, pages.parentID(t), uint64(t.element.Index), t.key, bit(t.finished), t.postponedAt)
-	b = appendBytes(t.appendScope(b, pages), t.held)
+	b = appendBytes(t.appendScope(b, pages), t.pendingResult)
 	b = appendBytes(appendBytes(b, t.unmapped), t.resultNames)
 	b = appendNumbers(b, t.job.key)
 	if t.job.key != 0 {
@@ -211,7 +211,7 @@ func (r *restorer) instance() {
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
 	inst.lastKey = r.uint() ^ inst.Key
-	inst.setPast(r.uint())
+	inst.setStickyFlags(r.uint())
 	if options := r.bytes(); options != nil && !inst.applyStartOptions(options) {
 		r.fail()
 	}
@@ -238,8 +238,8 @@ func (r *restorer) rests() {
 			r.undoLog()
 		case formerScopeMark:
 			r.formerScope()
-		case overtakenMark:
-			r.overtaken()
+		case shadowingMark:
+			r.shadowing()
 		case jobTermsMark:
 			r.jobTerms()
 		case droppedMark:
@@ -257,7 +257,7 @@ func (r *restorer) rests() {
 			r.inst.suspension.holdBefore = decodeIDs(r.string())
 		case backlogMark:
 			r.backlog()
-		case earlyMark:
+		case outOfOrderMark:
 			r.skip(1)
 		case leavingMark:
 			r.inst.leaving = r.uint()
@@ -275,8 +275,8 @@ func (r *restorer) rests() {
 			r.inst.Caller = Caller{Instance: r.uint(), Wait: r.uint(), Element: r.uint(), Depth: uint32(r.uint())}
 			r.inst.Caller.setFlags(r.uint())
 			r.inst.Caller.Top = CallID{r.uint(), r.uint()}
-		case familyMark:
-			r.inst.Caller.Family = r.uint()
+		case callTreeMark:
+			r.inst.Caller.CallTree = r.uint()
 			r.inst.Caller.Path = r.string()
 		default:
 			r.rest(r.tokenWithID(id))
@@ -331,7 +331,7 @@ func (r *restorer) token() {
 	t.finished = r.uint() != 0
 	t.postponedAt = r.uint()
 	r.scope(t, toLocals)
-	r.inst.put(t, toHeld, r.bytes())
+	r.inst.put(t, toPendingResult, r.bytes())
 	r.inst.setUnmapped(t, r.string())
 	t.resultNames = r.bytes()
 	t.job.key = r.uint()
@@ -398,7 +398,7 @@ func (r *restorer) wait() {
 	if w.Kind == ConditionWait {
 		owed := r.uint()
 		w.deferred = owed > 0
-		w.held = owed&2 != 0
+		w.wasMet = owed&2 != 0
 		w.endsScope = owed&4 != 0
 		r.skip(1)
 	}

@@ -12,8 +12,8 @@ func (w *Wait) isOptional() bool {
 	return w.element != nil && w.element != w.token.element && w.token.element.Kind != bpmn.EventGateway
 }
 
-// describeStanding needs all tokens to be in memory.
-func (inst *Instance) describeStanding() (standing []*api.Wait) {
+// describeIdleTokens needs all tokens to be in memory.
+func (inst *Instance) describeIdleTokens() (idle []*api.Wait) {
 	for _, t := range inst.tokens {
 		w := t.neededWait()
 		if t.incident != nil || t.hasChildTokens() || len(t.joined) > 0 || w != nil && !w.Pending {
@@ -31,9 +31,9 @@ func (inst *Instance) describeStanding() (standing []*api.Wait) {
 		case t.element.AdHoc != nil && !t.interrupted && !t.finished:
 			shown.Kind = "ACTIVATION"
 		}
-		standing = append(standing, shown)
+		idle = append(idle, shown)
 	}
-	return standing
+	return idle
 }
 
 // neededWait returns a wait whose end would move t on, or nil. It prefers one that is open.

@@ -31,7 +31,7 @@ func (r *Runner) StartByCondition(inst *Instance, definitionKey uint64, c Cause,
 // true. One that cannot be evaluated does not hold. evaluationKey seeds FEEL's random functions.
 func (r *Runner) StartConditionHolds(start *bpmn.Element, evaluationKey uint64, now int64, variables []byte) bool {
 	r.beginWithoutInstance(evaluationKey+uint64(start.Index)<<32, now)
-	r.scope.lent.set(variables)
+	r.scope.transient.set(variables)
 	value, _ := r.evaluate(start.Trigger.Condition.Expression)
 	r.work += len(variables) / bytesPerWork
 	return value == true

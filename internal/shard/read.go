@@ -162,7 +162,7 @@ func (s *Shard) HoldsBack(m *record.Envelope) bool { return s.signalWaits.HoldsB
 func (s *Shard) RootDefinition(member uint64) uint64 {
 	defer s.instances.Release()
 	if i := s.instances.Get(member); i != nil {
-		if root := s.instances.Get(i.Family()); root != nil {
+		if root := s.instances.Get(i.CallTree()); root != nil {
 			return root.FirstDefinition()
 		}
 	}

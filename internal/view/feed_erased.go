@@ -45,11 +45,11 @@ func (r *FeedRead) addErased(t *record.Tombstone, c shard.Change, given uint64) 
 	}
 }
 
-func definitionRangesOf(t *record.Tombstone) iter.Seq[process.Tenure] {
-	return func(yield func(process.Tenure) bool) {
+func definitionRangesOf(t *record.Tombstone) iter.Seq[process.DefinitionRange] {
+	return func(yield func(process.DefinitionRange) bool) {
 		after := uint64(0)
 		for i, through := range t.LastVersions {
-			if !yield(process.Tenure{Key: t.Definitions[i], After: after, Through: through}) {
+			if !yield(process.DefinitionRange{Key: t.Definitions[i], After: after, Through: through}) {
 				return
 			}
 			after = through

@@ -128,11 +128,11 @@ func (s *Search) records(kept shard.Kept, records []*process.Record, emit emitte
 		if item.Decision != nil {
 			item.Decision, item.DecisionInstance.Type = s.view.shard.Decision(item.Decision.RequirementsKey, item.Decision.Id)
 		}
-		if !s.admitsItem(kept, item, record.Holder) {
+		if !s.admitsItem(kept, item, record.Owner) {
 			continue
 		}
-		if item.Job != nil && record.HasHolder() {
-			item.Job = record.Holder.Job()
+		if item.Job != nil && record.HasOwner() {
+			item.Job = record.Owner.Job()
 		}
 		if item.DecisionInstance != nil && s.req.Explain {
 			item.Explanation = s.explain(kept, record)
@@ -156,7 +156,7 @@ func (s *Search) scopes(kept shard.Kept) iter.Seq[process.ActiveElement] {
 	}
 	return func(yield func(process.ActiveElement) bool) {
 		for _, record := range records {
-			if !yield(record.Holder) {
+			if !yield(record.Owner) {
 				return
 			}
 		}
@@ -200,7 +200,7 @@ func (s *Search) namesEndedVariable(kept shard.Kept) bool {
 // element must not learn what came later.
 func (s *Search) scopesAtEnd(kept shard.Kept, key uint64) []process.ActiveElement {
 	records, ok := s.historyOf(kept, api.Search_VARIABLES)
-	at := slices.IndexFunc(records, func(r *process.Record) bool { return r.EndVersion != 0 && r.Holder.Key() == key })
+	at := slices.IndexFunc(records, func(r *process.Record) bool { return r.EndVersion != 0 && r.Owner.Key() == key })
 	then := kept
 	if at >= 0 {
 		s.chargeUndivided(costOfReplayedEvent * time.Duration(records[at].EndVersion))

@@ -167,7 +167,7 @@ func (s *Search) jobs(kept shard.Kept, emit emitter) {
 		}
 		item := process.ItemOfJob(w, func(version uint64) *api.Event { return s.event(kept, version) })
 		s.Charge(costOfLoadedByte * time.Duration(len(item.Job.CustomHeaders)))
-		if s.admitsItem(kept, item, w.Holder()) && !emit(item, w.JobRank(), "") {
+		if s.admitsItem(kept, item, w.Owner()) && !emit(item, w.JobRank(), "") {
 			return
 		}
 	}
@@ -189,7 +189,7 @@ func (s *Search) subscriptions(kept shard.Kept, emit emitter) {
 			return
 		}
 		item := process.ItemOfWait(w)
-		if s.admitsItem(kept, item, w.Holder()) && !emit(item, w.ID, "") {
+		if s.admitsItem(kept, item, w.Owner()) && !emit(item, w.ID, "") {
 			return
 		}
 	}

@@ -43,11 +43,11 @@ func (u *Usage) Parse(resourceName string, xml []byte) ([]*Process, error) {
 // Warnings lists what Parse accepts in a file although it will not work as its author may expect. They have
 // the same form as the problems.
 func Warnings(resourceName string, xml []byte) []string {
-	return WarningsBeside(func(_, _ string) bool { return true }, resourceName, xml)
+	return WarningsWith(func(_, _ string) bool { return true }, resourceName, xml)
 }
 
-// WarningsBeside is Warnings for a caller that knows more of the decisions.
-func WarningsBeside(decisionReads DecisionReads, resourceName string, xml []byte) []string {
+// WarningsWith is Warnings for a caller that knows more of the decisions.
+func WarningsWith(decisionReads DecisionReads, resourceName string, xml []byte) []string {
 	processes, p, _ := new(Usage).parse(resourceName, xml, everyProcess)
 	if p == nil {
 		return nil

@@ -94,7 +94,7 @@ func Warnings(resources []*api.Resource) (warnings []string) {
 	decisionReads := func(id, variable string) bool { return namesRead[id] == nil || namesRead[id][variable] }
 	for i, r := range resources {
 		r = inUTF8(r)
-		warnings = append(warnings, slices.Concat(bpmn.WarningsBeside(decisionReads, r.Name, r.Content), ofDecisions[i], formWarnings(r))...)
+		warnings = append(warnings, slices.Concat(bpmn.WarningsWith(decisionReads, r.Name, r.Content), ofDecisions[i], formWarnings(r))...)
 	}
 	return warnings
 }

@@ -73,17 +73,17 @@ func (p *parser) reviewCell(c cellElement, what string, e *feel.Expression, colu
 	if mistake := misreadNumbers(cell, c.Tag == "inputEntry", typeName); mistake != "" {
 		p.warn(c.element, "%s, %.60s, %s", what, cell, mistake)
 	}
-	inDoubt := map[string]bool{}
+	ambiguous := map[string]bool{}
 	for part := range strings.SplitSeq(cell, ",") {
 		part = strings.TrimSpace(part)
 		name := wordIn(part, e.Variables())
 		if name != "" && !strings.ContainsAny(cell, "([{") && (slices.Contains([]string{"", "string", "boolean"}, typeName) || isKeyword(name)) {
 			p.review.words = append(p.review.words, bareWord{p.owner, c.element, what, part, name})
-			inDoubt[name] = true
+			ambiguous[name] = true
 		}
 	}
 	for _, name := range e.Variables() {
-		p.review.known[name] = p.review.known[name] || len(inDoubt) == 0
+		p.review.known[name] = p.review.known[name] || len(ambiguous) == 0
 	}
 }
 

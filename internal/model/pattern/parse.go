@@ -283,7 +283,7 @@ func (p *parser) lookAround(way direction, groupsBefore int) *node {
 	if way == lookingBehind {
 		body.walk(requireObviousLength)
 	}
-	p.doubt(p.groups[groupsBefore:], "which is inside a look-around: move it out")
+	p.markUnsure(p.groups[groupsBefore:], "which is inside a look-around: move it out")
 	return looking(way, body, negated)
 }
 
@@ -297,7 +297,7 @@ func looking(way direction, body *node, negated bool) *node {
 	return asserting(test{kind: lookAround, program: newProgram(body, way), negated: negated})
 }
 
-func (p *parser) doubt(groups []*node, why string) {
+func (p *parser) markUnsure(groups []*node, why string) {
 	p.meter(len(groups) / 16)
 	for _, group := range groups {
 		group.unsure = why
@@ -377,14 +377,14 @@ func (p *parser) asJavaRepeats(body *node, least, most int, groups []*node) *nod
 	case body.shortest == 0 && body.assertions > 0 && least > 1:
 		fail("an anchor or a look-around is not supported in %s", advice)
 	case body.shortest == 0:
-		p.doubt(groups, "which is in "+advice)
+		p.markUnsure(groups, "which is in "+advice)
 		if body.prefersEmpty || body.assertions > 0 {
 			p.unsure = "only matches() supports this kind of " + strings.TrimPrefix(advice, "a ")
 		}
 	default:
 		// Java writes a group that is repeated itself once more after the match, with the text of an earlier turn of the loop around it.
 		isSafe := func(g *node) bool { return g == body || body.chooses && !g.isRepeated }
-		p.doubt(slices.DeleteFunc(slices.Clone(groups), isSafe),
+		p.markUnsure(slices.DeleteFunc(slices.Clone(groups), isSafe),
 			"in which Java can leave the text of an earlier attempt, because a group around it is repeated: capture the whole repetition")
 		body.isRepeated = body.kind == capture
 	}

@@ -96,13 +96,13 @@ func (p *program) bitOf(a *test) int {
 
 func (p *program) matchesAt(t *text, at int) bool {
 	if p.tree.kind == characters {
-		c, _ := p.beside(t, at)
+		c, _ := p.adjacentRune(t, at)
 		return p.tree.set.contains(c)
 	}
 	return p.find(t, at) != nil
 }
 
-func (p *program) beside(t *text, at int) (c rune, width int) {
+func (p *program) adjacentRune(t *text, at int) (c rune, width int) {
 	if p.way == lookingBehind {
 		return t.before(at)
 	}
@@ -196,7 +196,7 @@ func (r *reader) ReadRune() (rune, int, error) {
 		}
 		return r.marker, 1, nil
 	}
-	c, width := r.program.beside(r.text, r.at)
+	c, width := r.program.adjacentRune(r.text, r.at)
 	if c == end {
 		return 0, 0, io.EOF
 	}

@@ -187,10 +187,10 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 // bringFamilyForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
 // operation resumes go on as by one input, and no overdue deadline passes the end that another has held.
 func (r *sliceRun) bringFamilyForward(i *instances.Instance) {
-	if i.Key == i.Family() {
+	if i.Key == i.CallTree() {
 		r.bringChildrenForward(i, i.Key)
 	} else {
-		r.bringForward(i, i.Family(), i.Key)
+		r.bringForward(i, i.CallTree(), i.Key)
 	}
 }
 
@@ -220,7 +220,7 @@ func (r *sliceRun) bringChildrenForward(i *instances.Instance, by uint64) {
 		return
 	}
 	for w := range i.Waits() {
-		if w.InFamily && w.Child != 0 && keys.Block(w.Child) <= r.part.LastBlock {
+		if w.InCallTree && w.Child != 0 && keys.Block(w.Child) <= r.part.LastBlock {
 			r.bringForward(i, w.Child, by)
 		}
 	}

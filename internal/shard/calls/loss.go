@@ -68,7 +68,7 @@ func (ct *Table) onOrphanedThrow(t *record.Throw) {
 
 // IsRunningChild is true only for the child of a spread call. A loss cannot part the members of a family.
 func IsRunningChild(inst *process.Instance) bool {
-	return inst.Caller.Instance != 0 && inst.Caller.Family == 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
+	return inst.Caller.Instance != 0 && inst.Caller.CallTree == 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
 }
 
 // AskAboutCall asks a child's parent whether it still has the call. It does so whichever slots were lost, because an

@@ -67,7 +67,7 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 	case i.State == api.State_ACTIVE:
 		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
-	e.Instances.FileReceipt(i, id, process.Receipt{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
+	e.Instances.FileReceipt(i, id, process.DedupRecord{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
 	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0, cmd.Actor) })
 	return state.Result{Hold: hold}
 }

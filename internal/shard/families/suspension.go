@@ -15,13 +15,13 @@ func (ft *Table) IsSuspended(member uint64) bool { return ft.Rows.Get(suspension
 
 // ParentIsSuspended implements process.Host.
 func (ft *Table) ParentIsSuspended(inst *process.Instance) bool {
-	return inst.Caller.Family != 0 && ft.IsSuspended(inst.Caller.Instance)
+	return inst.Caller.CallTree != 0 && ft.IsSuspended(inst.Caller.Instance)
 }
 
 // NoteSuspension is told of each instance that is suspended. A cancellation that is queued already may now take the way out; see patience.go.
 func (ft *Table) NoteSuspension(inst *process.Instance) {
 	ft.Rows.Put(suspensionKey(inst.Key), []byte{1})
-	if f := ft.peek(inst.Family()); f != nil && f.Impatient > 0 {
+	if f := ft.peek(inst.CallTree()); f != nil && f.Impatient > 0 {
 		ft.touch(f)
 	}
 }

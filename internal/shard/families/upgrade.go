@@ -42,8 +42,8 @@ func (ft *Table) hasBegun(top uint64) bool { return ft.Rows.Get(upgradeKey(top, 
 
 // topOf returns the first instance of a member's family. If that has been erased or set aside, it returns the highest that is left above the member.
 func (ft *Table) topOf(i *instances.Instance) uint64 {
-	if ft.Instances.Get(i.Family()) != nil {
-		return i.Family()
+	if ft.Instances.Get(i.CallTree()) != nil {
+		return i.CallTree()
 	}
 	for {
 		parent := ft.Instances.Get(i.Caller.Instance)
@@ -61,12 +61,12 @@ func (ft *Table) UpgradeIfOld(i *instances.Instance) (isUpgrading bool) {
 		return false
 	case ft.isFrozen(i.Instance):
 		ft.beginUpgrade(i)
-	case keys.Block(i.Family()) > ft.Meta.OldBlocks:
+	case keys.Block(i.CallTree()) > ft.Meta.OldBlocks:
 		return false
-	case (i.Caller.Family != 0 || i.Awaits(process.ChildWait) || ft.Instances.NeedsRefold(i)) && ft.awaitsUpgrade(i.Family()) && !ft.hasBegun(ft.topOf(i)):
+	case (i.Caller.CallTree != 0 || i.Awaits(process.ChildWait) || ft.Instances.NeedsRefold(i)) && ft.awaitsUpgrade(i.CallTree()) && !ft.hasBegun(ft.topOf(i)):
 		ft.beginUpgrade(i)
 	}
-	f := ft.peek(i.Family())
+	f := ft.peek(i.CallTree())
 	return f != nil && len(f.Upgrading) > 0
 }
 
@@ -117,7 +117,7 @@ func (ft *Table) upgradeNext(f *family) {
 	f.Upgrading = f.Upgrading[:last]
 	ft.Timers.ListAll(i.Instance)
 	for w := range i.Waits() {
-		if w.InFamily && w.Child != 0 {
+		if w.InCallTree && w.Child != 0 {
 			f.Upgrading = append(f.Upgrading, w.Child)
 		}
 	}

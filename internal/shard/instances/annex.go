@@ -15,7 +15,7 @@ import (
 // NextKey implements process.Host. An instance that has used up its block of keys, or may have done so
 // in a lost history, gets another. An alias row leads from that block back to the instance.
 func (it *Table) NextKey(instance, last uint64) uint64 {
-	if next, ok := keys.Next(last); ok && !it.PredatesSetback(last) {
+	if next, ok := keys.Next(last); ok && !it.PredatesRollback(last) {
 		return next
 	}
 	block := it.NewKey(keys.Slot(instance))
@@ -24,8 +24,8 @@ func (it *Table) NextKey(instance, last uint64) uint64 {
 	return block
 }
 
-// PredatesSetback implements process.Host.
-func (it *Table) PredatesSetback(key uint64) bool { return keys.Block(key) <= it.Meta.SkippedBlock }
+// PredatesRollback implements process.Host.
+func (it *Table) PredatesRollback(key uint64) bool { return keys.Block(key) <= it.Meta.SkippedBlock }
 
 // AnnexRows returns the keys of the first rows in an instance's annex, and reports whether more may be left. Unless all is set,
 // it leaves out the kinds that outlast the journal. Chunks can be large, so it also stops when the meter is exhausted.
@@ -61,16 +61,16 @@ func pathHolderKey(inst *process.Instance, scope uint64, element int) rows.Key {
 	return rows.Annex(inst.Key, rows.AnnexPathHolder).Number(scope).Number(uint64(element))
 }
 
-// PathHolder implements process.Host.
-func (it *Table) PathHolder(inst *process.Instance, scope uint64, element int) uint64 {
+// Placeholder implements process.Host.
+func (it *Table) Placeholder(inst *process.Instance, scope uint64, element int) uint64 {
 	if row := it.Rows.Get(pathHolderKey(inst, scope, element)); row != nil {
 		return rows.Number(row)
 	}
 	return 0
 }
 
-// SetPathHolder implements process.Host.
-func (it *Table) SetPathHolder(inst *process.Instance, scope uint64, element int, holder uint64) {
+// SetPlaceholder implements process.Host.
+func (it *Table) SetPlaceholder(inst *process.Instance, scope uint64, element int, holder uint64) {
 	it.Rows.Put(pathHolderKey(inst, scope, element), rows.NumberValue(holder))
 }
 

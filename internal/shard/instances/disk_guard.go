@@ -76,7 +76,7 @@ func (g *DiskGuard) addChunk(instance uint64, model *bpmn.Process, bytes int) {
 // AddChild counts a child like a chunk of the instance at the top of its family, because no admission holds it back.
 func (g *DiskGuard) AddChild(parent *process.Instance, bytes int) {
 	if g.Meta.DiskLow || g.Meta.DiskNearlyFull {
-		g.addChunk(parent.Family(), parent.Model, bytes)
+		g.addChunk(parent.CallTree(), parent.Model, bytes)
 	}
 }
 
@@ -90,7 +90,7 @@ func (g *DiskGuard) isFilling(instance uint64) bool {
 
 // MustStop implements process.Host.
 func (g *DiskGuard) MustStop(inst *process.Instance) bool {
-	return g.isFilling(inst.Key) || inst.Caller.Family != 0 && g.isFilling(inst.Family())
+	return g.isFilling(inst.Key) || inst.Caller.CallTree != 0 && g.isFilling(inst.CallTree())
 }
 
 // Report applies a DiskState.

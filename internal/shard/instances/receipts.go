@@ -36,14 +36,14 @@ func withCaller(fingerprint uint64, scope *api.Scope) uint64 {
 // FileReceipts gives the request ids in some steps rows of their own, so that they are found once
 // those steps have left the tail.
 func (it *Table) FileReceipts(i *Instance, steps []byte) {
-	for id, receipt := range process.Receipts(i.Key, steps) {
+	for id, receipt := range process.DedupRecords(i.Key, steps) {
 		it.FileReceipt(i, string(id), receipt)
 	}
 }
 
 // FileReceipt gives one request id a row. That has the fingerprint without its lowest bit, and then any tenant but the default one.
 // Where that bit is set, the row is from an earlier build and its tenant is unknown.
-func (it *Table) FileReceipt(i *Instance, requestID string, receipt process.Receipt) {
+func (it *Table) FileReceipt(i *Instance, requestID string, receipt process.DedupRecord) {
 	value := rows.NumberValue(receipt.Fingerprint &^ 1)
 	if tenant := api.TenantOf(i.Model.ID); tenant != api.DefaultTenant {
 		value = append(value, tenant...)
@@ -59,7 +59,7 @@ func receiptKey(instance, target uint64, requestID string) rows.Key {
 func (it *Table) receipt(i *Instance, key, target uint64, requestID string) (fingerprint uint64, tenant string) {
 	if i != nil {
 		tenant = api.TenantOf(i.Model.ID)
-		for id, receipt := range process.Receipts(key, i.Tail()) {
+		for id, receipt := range process.DedupRecords(key, i.Tail()) {
 			if receipt.Target == target && string(id) == requestID {
 				return receipt.Fingerprint, tenant
 			}

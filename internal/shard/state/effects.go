@@ -102,7 +102,7 @@ type TimerChange struct {
 // ExpectedTimers counts what one commit has done to the timers of one site.
 type ExpectedTimers struct {
 	TimerSite
-	Prospect     process.Prospect
+	Prospect     process.TimerOutlook
 	Set, Removed int
 	// Instance and Wait name the last that was set, which is due after Span milliseconds.
 	Instance, Wait uint64

@@ -22,7 +22,7 @@ import (
 const dueAtOnce = 64
 
 func causeKey(inst *process.Instance, w *process.Wait, from int64) rows.Key {
-	return rows.Annex(inst.Family(), rows.AnnexFamilyCause).Time(from).Time(max(0, w.DueAt)).Key(inst.Key).Number(w.ID)
+	return rows.Annex(inst.CallTree(), rows.AnnexFamilyCause).Time(from).Time(max(0, w.DueAt)).Key(inst.Key).Number(w.ID)
 }
 
 // unlistCause must be called while an overdue timer still has its row.
@@ -46,7 +46,7 @@ func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, is
 	}
 	limit := dueAtOnce
 	isSure = true
-	if i.Caller.Family != 0 || i.Model.HasCalls && i.Awaits(process.ChildWait) {
+	if i.Caller.CallTree != 0 || i.Model.HasCalls && i.Awaits(process.ChildWait) {
 		isSure = tq.visitListed(i.Instance, t, consider)
 	} else if i.Awaits(process.TimerWait) && !i.Suspended() {
 		tq.Meter.ChargeWork(i.Breadth())
@@ -71,7 +71,7 @@ func (tq *Queues) visitListed(inst *process.Instance, t int64, visit func(*insta
 		return true
 	}
 	isSure = true
-	all := rows.Annex(inst.Family(), rows.AnnexFamilyCause)
+	all := rows.Annex(inst.CallTree(), rows.AnnexFamilyCause)
 	for _, row := range tq.Rows.FirstKeys(all, slices.Clone(all).Time(t+1), dueAtOnce) {
 		key, waitID := rows.InstanceAndWait(row)
 		if member := tq.Instances.Get(key); member != nil && !member.Suspended() {

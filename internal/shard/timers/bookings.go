@@ -50,7 +50,7 @@ func (tq *Queues) book(inst *process.Instance, w *process.Wait) {
 	work := firingWork + inst.Weight()/weightPerWork/max(1, inst.Count(process.TimerWait))
 	b := state.Booking{TimerSite: state.TimerSite{Definition: inst.FirstDefinition()}, Due: queuedFor(inst, w), Work: int64(work*tq.occurrences(w)) * PerBooking}
 	value := binary.BigEndian.AppendUint64(rows.NumberValue(b.Definition), uint64(b.Work))
-	if prospect, element := inst.ProspectOf(w); prospect == process.AtDate || prospect == process.AfterDuration {
+	if prospect, element := inst.OutlookOf(w); prospect == process.AtDate || prospect == process.AfterDuration {
 		b.Element = element
 	}
 	value = binary.AppendUvarint(value, uint64(b.Element))

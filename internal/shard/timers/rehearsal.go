@@ -9,8 +9,8 @@ import (
 
 // expected returns the commit's record of the timers at a wait's element, or nil if those may well not fire.
 func (tq *Queues) expected(inst *process.Instance, w *process.Wait) *state.ExpectedTimers {
-	prospect, element := inst.ProspectOf(w)
-	if prospect == process.Doubtful {
+	prospect, element := inst.OutlookOf(w)
+	if prospect == process.Uncertain {
 		return nil
 	}
 	site := state.TimerSite{Definition: inst.FirstDefinition(), Element: element}
@@ -44,7 +44,7 @@ func (tq *Queues) unexpect(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-// Rehearse is process.RehearseTimer for a stored instance, if that could take the timer now. It changes no row, and is for use between commits.
+// Rehearse is process.DryRunTimer for a stored instance, if that could take the timer now. It changes no row, and is for use between commits.
 func (tq *Queues) Rehearse(instance, wait uint64, goOn func(work int) bool) {
 	defer tq.Instances.Release()
 	i := tq.Instances.Get(instance)
@@ -54,5 +54,5 @@ func (tq *Queues) Rehearse(instance, wait uint64, goOn func(work int) bool) {
 	tq.Instances.Evict(instance)
 	// A step that panics is left to the real firing, which says what to do.
 	defer func() { _ = recover() }()
-	process.RehearseTimer(i.Instance, i.Wait(wait), goOn)
+	process.DryRunTimer(i.Instance, i.Wait(wait), goOn)
 }
