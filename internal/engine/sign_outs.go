@@ -33,7 +33,7 @@ func (e *Engine) callSignOuts(kind wire.Call_Kind, body []byte, done func([]*rec
 			case reply.Response.GetCode() != api.Code_OK:
 				done(nil, errors.New(reply.Response.Detail))
 			default:
-				done(reply.Receipt.GetSignOuts(), nil)
+				done(reply.Ack.GetSignOuts(), nil)
 			}
 		}})
 	})

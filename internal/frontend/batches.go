@@ -312,7 +312,7 @@ func (c batchCoordinator) spreadTo(slots keys.Range, b *api.Batch, stored bool, 
 	}
 	body := wire.Marshal(cmd)
 	c.calls.askOwners(slots, func(part keys.Range, answered func(rest uint32)) {
-		c.calls.sendForAck(router.Slot(part.First), wire.Call_WRITE, body, deadline, func(response *api.Response, ack *record.Receipt) {
+		c.calls.sendForAck(router.Slot(part.First), wire.Call_WRITE, body, deadline, func(response *api.Response, ack *record.Ack) {
 			stored = stored || response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN
 			if response.Code == api.Code_OK {
 				answered(ack.BatchSlotsEnd)

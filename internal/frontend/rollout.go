@@ -24,7 +24,7 @@ type rolloutWait struct {
 	core *core
 	// query is an empty update, and progress finds the answer in its receipt.
 	query    *record.Command
-	progress func(*record.Receipt) *record.StartEventsProgress
+	progress func(*record.Ack) *record.StartEventsProgress
 	version  uint64
 	deadline time.Duration
 	// pending counts the calls of await whose slots have neither confirmed nor timed out.
@@ -38,7 +38,7 @@ type rolloutWait struct {
 // that have not. A nil rollout has no shards. It runs on the control loop.
 func (f *Frontend) AwaitRollout(rollout *record.Rollout, deadline time.Duration, done func(behind []uint64)) {
 	w := &rolloutWait{
-		core: f.core, query: &record.Command{StartEvents: new(record.StartEvents)}, progress: (*record.Receipt).GetStartEvents,
+		core: f.core, query: &record.Command{StartEvents: new(record.StartEvents)}, progress: (*record.Ack).GetStartEvents,
 		version: rollout.GetCatalogVersion(), deadline: deadline, pending: 1, done: done,
 	}
 	if rollout.GetAllSlots() {
@@ -53,7 +53,7 @@ func (f *Frontend) AwaitRollout(rollout *record.Rollout, deadline time.Duration,
 // AwaitLossRepair is like AwaitRollout, for all shards to have registered in the signals' directories since a loss.
 func (f *Frontend) AwaitLossRepair(version uint64, deadline time.Duration, done func(behind []uint64)) {
 	w := &rolloutWait{
-		core: f.core, query: &record.Command{Losses: new(record.Losses)}, progress: (*record.Receipt).GetLossRepair,
+		core: f.core, query: &record.Command{Losses: new(record.Losses)}, progress: (*record.Ack).GetLossRepair,
 		version: version, deadline: deadline, pending: 1, done: done,
 	}
 	w.await(allSlots)
@@ -70,7 +70,7 @@ func (w *rolloutWait) await(slots keys.Range) {
 func (w *rolloutWait) ask(slots keys.Range, pause time.Duration, answered func(rest uint32)) {
 	req := &router.Request{To: router.Slot(slots.First), Body: wire.Marshal(w.query), Deadline: w.deadline}
 	req.Done = func(reply *wire.Reply) {
-		progress := w.progress(reply.GetReceipt())
+		progress := w.progress(reply.GetAck())
 		switch {
 		case reply == nil:
 			w.behind = append(w.behind, req.Group())

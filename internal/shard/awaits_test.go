@@ -23,16 +23,16 @@ func (r *replica) checkAwaits(results []Result, effects *Effects) {
 	for _, result := range results[max(0, len(results)-checked):] {
 		if result.Awaits != 0 {
 			sent := effects.Envelopes[slices.IndexFunc(effects.Envelopes, func(sent Outgoing) bool { return sent.Serial == result.Awaits })]
-			position := rows.Parse[record.Envelope](sent.Encoded).Offer.GetPosition()
-			r.awaited = append(r.awaited, awaited{result.Hold, sent.Confirmation(&record.Receipt{TookThrough: position})})
+			position := rows.Parse[record.Envelope](sent.Encoded).DeliveryAttempt.GetPosition()
+			r.awaited = append(r.awaited, awaited{result.Barrier, sent.Confirmation(&record.Ack{TookThrough: position})})
 		}
 	}
 	r.awaited = slices.DeleteFunc(r.awaited[max(0, len(r.awaited)-checked):], func(a awaited) bool {
 		return slices.Contains(effects.Changed, a.hold) || slices.Contains(effects.Released, a.hold)
 	})
 	for _, a := range r.awaited {
-		require.True(r.t, r.HoldStands(a.hold), "the hold %#x has ended unannounced", a.hold)
-		require.False(r.t, r.HoldStands(a.hold, a.confirmation), "the hold %#x waits for more than its one envelope", a.hold)
+		require.True(r.t, r.BarrierIsPending(a.hold), "the hold %#x has ended unannounced", a.hold)
+		require.False(r.t, r.BarrierIsPending(a.hold, a.confirmation), "the hold %#x waits for more than its one envelope", a.hold)
 	}
 }
 
@@ -45,12 +45,12 @@ func TestAPublicationThatAMigrationGivesASecondTakerAwaitsMoreThanItsOffer(t *te
 	second := c.must("second", "k1", start("p", "", nil))
 	c.settle()
 	c.publishMany("m", 1, hour)
-	mailbox := c.shards[1]
-	require.Len(t, mailbox.awaited, 1)
-	offer := mailbox.awaited[0]
+	buffer := c.shards[1]
+	require.Len(t, buffer.awaited, 1)
+	attempt := buffer.awaited[0]
 
 	c.must("migrate", "", c.migrationTo("q", second, "wait"))
 	c.deliver(c.shards[0].outbox()[0])
-	require.True(t, mailbox.HoldStands(offer.hold, offer.confirmation))
-	require.Empty(t, mailbox.awaited)
+	require.True(t, buffer.BarrierIsPending(attempt.hold, attempt.confirmation))
+	require.Empty(t, buffer.awaited)
 }

@@ -145,7 +145,7 @@ func BenchmarkItemOfAMultiInstance(b *testing.B) {
 			for b.Loop() {
 				if len(jobs) == 0 {
 					c.settle()
-					c.shards[0].Jobs("work", JobPlace{}, func(place JobPlace, _ uint64) bool {
+					c.shards[0].Jobs("work", JobPosition{}, func(place JobPosition, _ uint64) bool {
 						jobs = append(jobs, place.Key)
 						return true
 					})

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAProcessThatCallsItselfTwiceStopsGrowing(t *testing.T) {
-	const sampleBits, limit = 1, calls.MaxTreeSamples * 2
+	const sampleBits, limit = 1, calls.MaxHierarchySamples * 2
 	c := newDayLongCluster(t)
 	for _, r := range c.shards {
 		r.calls.SampleBits = sampleBits

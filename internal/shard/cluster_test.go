@@ -113,8 +113,8 @@ func envelopesOf(effects *Effects) (envelopes []*record.Envelope) {
 	return envelopes
 }
 
-func confirmationOf(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
-	return new(OutgoingOf(m)).Confirmation(receipt)
+func confirmationOf(m *record.Envelope, ack *record.Ack) *record.Confirmation {
+	return new(OutgoingOf(m)).Confirmation(ack)
 }
 
 func (r *replica) outbox() (envelopes []*record.Envelope) {
@@ -127,13 +127,13 @@ func (r *replica) outbox() (envelopes []*record.Envelope) {
 }
 
 var tableNames = map[byte]string{
-	rows.TableStart: "start", rows.TableMailbox: "mailbox", rows.TableMessageID: "message-id", rows.TableSignalID: "signal-id",
+	rows.TableStart: "start", rows.TableBuffer: "mailbox", rows.TableMessageID: "message-id", rows.TableSignalID: "signal-id",
 	rows.TableInterest: "interest", rows.TableSeenSignal: "seen-signal", rows.TableAlias: "alias", rows.TableBroadcast: "broadcast",
-	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableTask: "sweep", rows.TableAnnex: "annex",
+	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableTask: "sweep", rows.TableAux: "annex",
 	rows.TableBuffered: "buffered", rows.TableMessageSubscription: "message-subscription", rows.TableDirectory: "directory", rows.TableFanout: "fan-out",
-	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableBooking: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
-	rows.TableFanoutHold: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableStays: "stays", rows.TableKeptID: "kept-id",
-	rows.TableFamily: "family", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableHold: "hold", rows.TableParked: "parked",
+	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableTimerSample: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
+	rows.TableFanoutBarrier: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableIntervals: "stays", rows.TableKeptID: "kept-id",
+	rows.TableCallTree: "family", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableBarrier: "hold", rows.TableParked: "parked",
 	rows.TableLocator: "locator", rows.TableSegment: "segment",
 }
 
@@ -142,7 +142,7 @@ type cluster struct {
 	t      testing.TB
 	shards []*replica
 	// The stamp of a commit is from now to now + doubt.
-	now, doubt int64
+	now, uncertainty int64
 
 	definitions map[string]uint64
 	deployments uint64
@@ -174,7 +174,7 @@ func (c *cluster) owner(slot uint32) *replica {
 func (c *cluster) home(key uint64) *replica { return c.owner(keys.Slot(key)) }
 
 func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
-	e := entry{earliest: c.now, latest: c.now + c.doubt}
+	e := entry{earliest: c.now, latest: c.now + c.uncertainty}
 	for _, cmd := range commands {
 		e.commands = append(e.commands, marshal(cmd))
 	}
@@ -289,7 +289,7 @@ func (c *cluster) command(id, place string, req *api.Request) *record.Command {
 
 func (c *cluster) submit(cmd *record.Command) Result {
 	result := c.commit(c.owner(cmd.Slot), cmd)[0]
-	if result.Receipt.GetReferred() {
+	if result.Ack.GetReferred() {
 		return c.submit(messages.Referred(cmd, testSalt))
 	}
 	if result.ExpiredPosition != 0 {
@@ -318,10 +318,10 @@ func (c *cluster) deliver(m *record.Envelope) *record.Command {
 }
 
 func (r *replica) confirmation(m *record.Envelope, result Result) *record.Command {
-	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Hold != 0 && r.HoldStands(result.Hold) {
+	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Ack.GetAskAgain() || result.Barrier != 0 && r.BarrierIsPending(result.Barrier) {
 		return nil
 	}
-	return &record.Command{Confirmations: []*record.Confirmation{confirmationOf(m, result.Receipt)}}
+	return &record.Command{Confirmations: []*record.Confirmation{confirmationOf(m, result.Ack)}}
 }
 
 func work(timers, deliveries, sweeps uint32) *record.Command {

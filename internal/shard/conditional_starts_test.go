@@ -55,7 +55,7 @@ two: intermediateCatchEvent; signal s2
 any -> one
 any -> two`)
 	cmd := c.command("r", "k1", evaluateConditions(nil))
-	require.True(t, c.shards[0].HoldStands(c.submit(cmd).Hold), "one of the names has its directory on another shard")
+	require.True(t, c.shards[0].BarrierIsPending(c.submit(cmd).Barrier), "one of the names has its directory on another shard")
 	c.settle()
 	require.Equal(t, 2, c.countEvents(c.submit(cmd).Started.Instances[0].Key, "SIGNAL_WAIT_OPENED"))
 }

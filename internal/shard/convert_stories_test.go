@@ -143,7 +143,7 @@ func TestWorkOfFormat2RunsToItsEndFromAnyCommit(t *testing.T) {
 					repeat := c.submit(cmd)
 					c.settle()
 					require.Equal(t, api.Code_OK, repeat.Code, repeat.Detail)
-					require.False(t, repeat.Hold != 0 && c.owner(cmd.Slot).HoldStands(repeat.Hold), "the repeat gets no reply")
+					require.False(t, repeat.Barrier != 0 && c.owner(cmd.Slot).BarrierIsPending(repeat.Barrier), "the repeat gets no reply")
 				}
 				for n := still.Played; n < len(s.Script); n++ {
 					c.now += 10

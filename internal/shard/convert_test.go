@@ -49,7 +49,7 @@ func TestAPositionFromBeforeTheUpgradeHasSeenTheSetbacksOfThatTime(t *testing.T)
 		stored := storeInFormat(t, 3)
 		meta := rows.Parse[record.Meta](stored.Get(rows.In(rows.TableMeta)))
 		meta.LastChange = 40
-		meta.Losses = &record.LossRepair{Setbacks: []uint64{10}}
+		meta.Losses = &record.LossRepair{Rollbacks: []uint64{10}}
 		stored.Put(rows.In(rows.TableMeta), marshal(meta))
 		config := Config{}
 		if isRestored {

@@ -23,10 +23,10 @@ type (
 	Outgoing       = state.Outgoing
 	Cost           = rows.Cost
 	Tally          = state.Tally
-	JobPlace       = state.JobPlace
+	JobPosition    = state.JobPosition
 	JobLine        = state.JobLine
 	JobChange      = state.JobChange
-	Booking        = state.Booking
+	TimerSample    = state.TimerSample
 	TimerSite      = state.TimerSite
 	TimerChange    = state.TimerChange
 	ExpectedTimers = state.ExpectedTimers
@@ -39,9 +39,9 @@ type (
 
 // So are these.
 const (
-	Never            = state.Never
-	TimersPerBooking = timers.PerBooking
-	SliceParseWork   = instances.SliceParseWork
+	Never           = state.Never
+	TimersPerSample = timers.PerSample
+	SliceParseWork  = instances.SliceParseWork
 )
 
 // And these.
@@ -93,7 +93,7 @@ type (
 	}
 	jobReads interface {
 		StoredLeases(now int64, visit func(JobChange))
-		Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool)
+		Jobs(jobType string, from JobPosition, visit func(position JobPosition, instance uint64) bool)
 		JobTypes(limit int) []string
 	}
 	instanceReads interface {
@@ -108,7 +108,7 @@ type (
 		UnparsedModelOf(req *api.Request) uint64
 	}
 	messageReads interface {
-		IsOnOffer(key uint64) bool
+		IsInFlight(key uint64) bool
 		MayHaveAnswered(t *record.Subscription) bool
 	}
 	modelReads interface {
@@ -137,8 +137,8 @@ type (
 		HasPaused(definition uint64) bool
 		NextTimer(process uint64) int64
 		TimerQueues() []timers.TimerQueue
-		VisitBookings(from, before int64, visit func(Booking))
-		Rehearse(instance, wait uint64, goOn func(work int) bool)
+		VisitTimerSamples(from, before int64, visit func(TimerSample))
+		DryRun(instance, wait uint64, goOn func(work int) bool)
 		FirstTimer() int64
 		UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte)
 		VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte)

@@ -42,13 +42,13 @@ func TestRequestsBesideAnEndlessLoopAreAcknowledgedOnceTheyHaveDrainedTheInbox(t
 	c.deploy("p", "spin: task\nc: receiveTask; message c k2\nd: receiveTask; message d k2\nwork: serviceTask; job work\n"+
 		"a: boundaryEvent; on work; message a k2; non-interrupting\nb: boundaryEvent; on work; message b k2; non-interrupting\n"+
 		"start -> c -> work\nb -> d\nstart -> spin -> spin")
-	network := newHoldingNetwork(c, 1)
+	network := newDelayingNetwork(c, 1)
 	require.True(t, network.acknowledgedWithin(100, "r", start("p", "", nil)))
 	key := c.allInstances()[0]
 	for name := range strings.FieldsSeq("e f g h i j k l m n o p q r s t u v a b c") {
 		require.True(t, network.acknowledgedWithin(100, "send "+name, send(key, name, nil)), name)
 	}
-	require.NotEmpty(t, c.shards[1].mailboxes.Load(keys.SlotOf(testSalt, "k2"), "d", "k2", "").Consumers)
+	require.NotEmpty(t, c.shards[1].correlationBuffers.Load(keys.SlotOf(testSalt, "k2"), "d", "k2", "").Consumers)
 }
 
 func TestTheEventOfAWriteDoesNotPassEarlierInputs(t *testing.T) {

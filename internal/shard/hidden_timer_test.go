@@ -49,11 +49,11 @@ func TestTheTimersOfAMemberThatIsSetAsideHideNoneFromASignal(t *testing.T) {
 }
 
 // storeAsUnlisted leaves a family as format 3 has stored it, without the lists of its timers.
-func (c *cluster) storeAsUnlisted(family uint64) {
-	r := c.home(family)
+func (c *cluster) storeAsUnlisted(callTree uint64) {
+	r := c.home(callTree)
 	r.reopenInFormat(3, func() {
-		for _, kind := range []byte{rows.AnnexFamilyTimer, rows.AnnexFamilyCause} {
-			listed := rows.Annex(family, kind)
+		for _, kind := range []byte{rows.AuxCallTreeTimer, rows.AuxCallTreeCausal} {
+			listed := rows.Aux(callTree, kind)
 			for _, row := range r.Rows.FirstKeys(listed, listed.End(), 1000) {
 				r.Rows.Delete(row)
 			}

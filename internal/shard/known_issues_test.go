@@ -72,7 +72,7 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 		c.must("m", "", publish("kept", fmt.Sprint(n), hour, nil))
 	}
 	c.settle()
-	network := newHoldingNetwork(c, 1)
+	network := newDelayingNetwork(c, 1)
 	sentAt := map[string]int64{}
 	for n := range signals {
 		if c.submit(c.command(fmt.Sprint(n), "", broadcast("s3", numbered(n)))).Key != 0 {
@@ -116,7 +116,7 @@ func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
 }
 
 // acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.
-func (n *holdingNetwork) acknowledgedWithin(ticks int, id string, req *api.Request) (acknowledged bool) {
+func (n *delayingNetwork) acknowledgedWithin(ticks int, id string, req *api.Request) (acknowledged bool) {
 	n.ask(id, req, func() { acknowledged = true })
 	for ; ticks > 0 && !acknowledged; ticks-- {
 		n.advance(1)

@@ -18,7 +18,7 @@ func (c *cluster) acknowledged(id string, req *api.Request) bool {
 	cmd := c.command(id, "", req)
 	result := c.submit(cmd)
 	require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
-	return !result.Provisional && (result.Hold == 0 || !c.owner(cmd.Slot).HoldStands(result.Hold))
+	return !result.Provisional && (result.Barrier == 0 || !c.owner(cmd.Slot).BarrierIsPending(result.Barrier))
 }
 
 func (c *cluster) hasEvent(instance uint64, eventType string) bool {
@@ -50,7 +50,7 @@ func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	c.now += 20 * state.Second
 	c.commit(c.home(key), work(1, 0, 0))
-	c.now += families.Patience
+	c.now += families.PreemptionTimeout
 	c.commit(c.home(key), work(1, 0, 0))
 	for n := 0; c.describe(key).Summary.State == api.State_ACTIVE; n++ {
 		require.Less(t, n, 10)
@@ -192,7 +192,7 @@ func (c *cluster) settleWithoutMessages() {
 	for range 20 {
 		for _, r := range c.shards {
 			for _, m := range r.outbox() {
-				if (m.Wait != nil || m.Offer != nil) && c.owner(m.Slot) != r {
+				if (m.Wait != nil || m.DeliveryAttempt != nil) && c.owner(m.Slot) != r {
 					continue
 				}
 				if confirmation := c.deliver(m); confirmation != nil {
@@ -206,7 +206,7 @@ func (c *cluster) settleWithoutMessages() {
 
 // passWithoutMessages lets a timer fall due, and then lose its patience.
 func (c *cluster) passWithoutMessages(span int64) {
-	for _, span := range []int64{span, families.Patience} {
+	for _, span := range []int64{span, families.PreemptionTimeout} {
 		c.now += span
 		c.settleWithoutMessages()
 	}
@@ -293,12 +293,12 @@ func TestAMessageWaitsForAPathThatWasDeployedAfterItsWaitOpened(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("ship", "cleared: receiveTask; message cleared k2\ncall: callActivity; call leg\nstart -> cleared -> call")
 	started := c.submit(c.command("r", "k1", start("ship", "", nil)))
-	require.True(t, c.shards[0].HoldStands(started.Hold), "the mailbox has not heard of the wait")
+	require.True(t, c.shards[0].BarrierIsPending(started.Barrier), "the mailbox has not heard of the wait")
 	c.deploy("leg", "news: intermediateCatchEvent; signal s3\nstart -> news")
 	c.settle()
-	require.False(t, c.shards[0].HoldStands(started.Hold))
+	require.False(t, c.shards[0].BarrierIsPending(started.Barrier))
 
-	newImpatientClient(c, 1).ask("m", "", publish("cleared", "k2", hour, nil))
+	newEagerClient(c, 1).ask("m", "", publish("cleared", "k2", hour, nil))
 	require.True(t, c.anyHasEvent("SIGNAL_WAIT_OPENED"))
 	c.mustLeaveNothing()
 }

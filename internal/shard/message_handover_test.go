@@ -28,9 +28,9 @@ func TestAMigratedInstanceTakesAMessageThatWasAcknowledgedBeforeItsHandOver(t *t
 			c.settle()
 			c.must("migrate", "", c.migrationTo("q", moves, "take"))
 			sent := c.publishMany("m", 1, hour)
-			mailbox := c.home(sent[0])
-			receipt := c.deliver(mailbox.outbox()[0])
-			require.False(t, mailbox.HoldStands(sent[0], receipt.Confirmations...), "the publication is acknowledged")
+			buffer := c.home(sent[0])
+			ack := c.deliver(buffer.outbox()[0])
+			require.False(t, buffer.BarrierIsPending(sent[0], ack.Confirmations...), "the publication is acknowledged")
 
 			updates := []*record.Envelope{closing: c.home(moves).outbox()[0], opening: c.home(moves).outbox()[1], answer: c.home(stays).outbox()[0]}
 			require.Equal(t, "q", updates[closing].Wait.SuccessorProcessId)

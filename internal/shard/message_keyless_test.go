@@ -37,7 +37,7 @@ func TestAReferredMessageStartsOneInstanceInTheSlotOfItsID(t *testing.T) {
 }
 
 func TestTheInstanceThatAReferredMessageStartsTakesTheNextOneAndNoEarlierOne(t *testing.T) {
-	inManyOrders(t, func(t *testing.T, c *impatientClient) {
+	inManyOrders(t, func(t *testing.T, c *eagerClient) {
 		early := c.then("early", publish("item", "", hour*c.random.Int64N(2), nil))
 		c.deploy("p", startsAndCatches)
 		for n := range 4 {
@@ -56,13 +56,13 @@ func TestAMessageWithoutAKeyNeedsOnlyTheShardOfItsID(t *testing.T) {
 	isReferred := func(id string) bool {
 		cmd := c.command(id, "", publish("item", "", 0, nil))
 		result := c.commit(c.owner(cmd.Slot), cmd)[0]
-		referred := result.Receipt.GetReferred()
+		referred := result.Ack.GetReferred()
 		if referred {
 			cmd = Referred(cmd, testSalt)
 			result = c.commit(c.owner(cmd.Slot), cmd)[0]
 		}
 		require.Equal(t, api.Code_OK, result.Code, result.Detail)
-		require.False(t, result.Receipt.GetReferred(), knownissue.Worse)
+		require.False(t, result.Ack.GetReferred(), knownissue.Worse)
 		return referred
 	}
 	c.deploy("starter", "start: startEvent; message item\nstart -> end")

@@ -40,19 +40,19 @@ func (s *script) number(r *replica) int { return slices.Index(s.shards, r) + 1 }
 func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects) {
 	var cmd record.Command
 	rows.Decode(e.commands[0], &cmd)
-	if cmd.Request != nil && !results[0].Receipt.GetReferred() && results[0].ExpiredPosition == 0 {
+	if cmd.Request != nil && !results[0].Ack.GetReferred() && results[0].ExpiredPosition == 0 {
 		s.answer(r, cmd.Request, results[0])
 	}
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {
 		s.newEvents(change.Instance)
 	}
 	for _, outcome := range effects.Outcomes {
-		if about := s.held[outcome.Hold]; about != 0 && outcome.Hold != results[0].Hold {
+		if about := s.held[outcome.Barrier]; about != 0 && outcome.Barrier != results[0].Barrier {
 			s.printf("the request to %s has had its turn: %s", s.names[about], outcome.Code)
 		}
 	}
 	for _, hold := range effects.Released {
-		if about := s.held[hold]; about != 0 && r == s.home(about) && !r.HoldStands(hold) {
+		if about := s.held[hold]; about != 0 && r == s.home(about) && !r.BarrierIsPending(hold) {
 			delete(s.held, hold)
 			s.printf("reply about %s released", s.names[about])
 		}
@@ -76,13 +76,13 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 	default:
 		text += " " + s.name("i", result.Key)
 	}
-	if result.Hold != 0 && r.HoldStands(result.Hold) {
+	if result.Barrier != 0 && r.BarrierIsPending(result.Barrier) {
 		target, _ := req.Target()
 		text += ", held"
 		if target != 0 && result.Provisional {
 			text = "queued"
 		}
-		s.held[result.Hold] = cmp.Or(result.Key, keys.Head(target))
+		s.held[result.Barrier] = cmp.Or(result.Key, keys.Head(target))
 	}
 	s.printf("%s", text)
 }
@@ -140,14 +140,14 @@ func (s *script) gist(m *record.Envelope) string {
 		return "is that settled?"
 	case m.Pin != nil:
 		return "pin of " + m.Pin.Name
-	case m.Offer != nil && m.Offer.Message == 0:
-		return "does " + s.names[m.Offer.Subscription.Instance] + " still wait?"
-	case m.Offer != nil:
-		text := "offer of " + s.names[m.Offer.Message]
-		for _, next := range m.Offer.Following {
+	case m.DeliveryAttempt != nil && m.DeliveryAttempt.Message == 0:
+		return "does " + s.names[m.DeliveryAttempt.Subscription.Instance] + " still wait?"
+	case m.DeliveryAttempt != nil:
+		text := "offer of " + s.names[m.DeliveryAttempt.Message]
+		for _, next := range m.DeliveryAttempt.Following {
 			text += ", " + s.names[next.Message]
 		}
-		return text + " to " + s.names[m.Offer.Subscription.Instance]
+		return text + " to " + s.names[m.DeliveryAttempt.Subscription.Instance]
 	case m.Interest != nil && m.Interest.Withdrawn:
 		return "no more interest in " + m.Interest.Name
 	case m.Interest != nil:
@@ -214,7 +214,7 @@ func (s *script) status(name string) {
 func (s *script) jobs(r *replica) {
 	var queue []string
 	for _, jobType := range r.JobTypes(1000) {
-		r.Jobs(jobType, JobPlace{}, func(place JobPlace, instance uint64) bool {
+		r.Jobs(jobType, JobPosition{}, func(place JobPosition, instance uint64) bool {
 			job := r.Job(instance, place.Key, nil)
 			queue = append(queue, fmt.Sprintf("%s (%s of %s)", s.names[job.Key], job.Type, job.Definition.ProcessId))
 			return true

@@ -40,7 +40,7 @@ type observer struct {
 	messages                 map[uint64]*seenMessage
 	// openWaits has each instance's message waits, and stays those that were left by an instance which may come back.
 	openWaits map[uint64][]process.Wait
-	stays     map[consumerID][]stay
+	stays     map[consumerID][]interval
 }
 
 type logged struct {
@@ -80,7 +80,7 @@ func newObserver(t testing.TB) *observer {
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
 		held: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
-		withheldJobs: map[JobChange]bool{}, inQueue: map[uint64]*api.Request{}, queuedAt: map[string]int64{}, openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]stay{},
+		withheldJobs: map[JobChange]bool{}, inQueue: map[uint64]*api.Request{}, queuedAt: map[string]int64{}, openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]interval{},
 	}
 	o.committed = o.observe
 	return o
@@ -90,7 +90,7 @@ func newObserver(t testing.TB) *observer {
 func (r *replica) outcome(results []Result, effects *Effects) string {
 	var text strings.Builder
 	for _, result := range results {
-		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold, result.Cost)
+		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Barrier, result.Cost)
 	}
 	for _, m := range envelopesOf(effects) {
 		fmt.Fprintf(&text, "%x\n", marshal(m))
@@ -143,7 +143,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	for n, command := range e.commands {
 		var cmd record.Command
 		rows.Decode(command, &cmd)
-		if cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Receipt.GetReferred() && results[n].ExpiredPosition == 0 {
+		if cmd.Request != nil && r.Settings().DedupWindow > 0 && !results[n].Ack.GetReferred() && results[n].ExpiredPosition == 0 {
 			o.answered(cmd.Request, results[n])
 			if cmd.Request.GetPublish() != nil && results[n].Key != 0 {
 				o.sawPublication(r, results[n])
@@ -151,18 +151,18 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 		}
 	}
 	for _, outcome := range effects.Outcomes {
-		if req := o.inQueue[outcome.Hold]; req != nil {
+		if req := o.inQueue[outcome.Barrier]; req != nil {
 			o.answered(req, outcome)
 		}
 	}
 	o.sawCommit(r, r.Meta.Now)
 	for _, result := range results {
-		if result.Hold != 0 && r.HoldStands(result.Hold) {
-			o.held[holdOn{r, result.Hold}] = true
+		if result.Barrier != 0 && r.BarrierIsPending(result.Barrier) {
+			o.held[holdOn{r, result.Barrier}] = true
 		}
 	}
 	for _, key := range effects.Released {
-		if !r.HoldStands(key) {
+		if !r.BarrierIsPending(key) {
 			delete(o.held, holdOn{r, key})
 		}
 	}
@@ -174,7 +174,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 		}
 	}
 	for _, change := range effects.Jobs {
-		job := JobChange{Type: change.Type, Place: change.Place}
+		job := JobChange{Type: change.Type, Position: change.Position}
 		// A job that was withheld is reported once more as it ends.
 		require.True(o.t, change.Queued != o.queuedJobs[job] || o.withheldJobs[job] && !change.Withheld, "%+v changes nothing", change)
 		o.withheldJobs[job] = change.Withheld
@@ -203,7 +203,7 @@ func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 
 func (o *observer) answered(req *api.Request, result Result) {
 	if target, _ := req.Target(); target != 0 && result.Provisional {
-		o.inQueue[result.Hold] = req
+		o.inQueue[result.Barrier] = req
 		if _, known := o.queuedAt[req.RequestId]; !known {
 			o.queuedAt[req.RequestId] = o.now
 		}

@@ -14,7 +14,7 @@ import (
 
 // All deadlines are overdue after an outage, and the first item's turn can come while the others' waits are unconfirmed.
 func TestOneItemsTurnFiresNoDeadlineAheadOfAnotherItemsMessage(t *testing.T) {
-	inManyOrders(t, func(t *testing.T, c *impatientClient) {
+	inManyOrders(t, func(t *testing.T, c *eagerClient) {
 		c.deploy("p", `each: subProcess; each key =["k2","k3","k1"]
   race: eventBasedGateway
   take: intermediateCatchEvent; message cleared =key
@@ -39,7 +39,7 @@ start -> each`)
 // A suspended instance gets the message of its last item, and then the first one's result. The first item to end wins.
 func TestOneItemsResultDoesNotPassAnothersMessageInASuspension(t *testing.T) {
 	for _, items := range []int{2, 500} {
-		c := newImpatientClient(newDayLongCluster(t), 1)
+		c := newEagerClient(newDayLongCluster(t), 1)
 		c.deploy("p", fmt.Sprintf(`each: subProcess; each n =for i in 1..%d return i; until =true
   begin: startEvent
   work: serviceTask; job work

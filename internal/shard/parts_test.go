@@ -96,8 +96,8 @@ func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {
 	jobs.Dequeue(new(process.Instance), wait)
 	require.Zero(t, countRows(s, rows.TableJob))
 
-	place := JobPlace{Since: 5, Key: 9}
-	require.Equal(t, []JobChange{{Type: "pack", Place: place, Queued: true}, {Type: "pack", Place: place}}, s.Effects.Jobs)
+	place := JobPosition{Since: 5, Key: 9}
+	require.Equal(t, []JobChange{{Type: "pack", Position: place, Queued: true}, {Type: "pack", Position: place}}, s.Effects.Jobs)
 }
 
 func TestASettledRowIsReadAnewAfterAnyWrite(t *testing.T) {

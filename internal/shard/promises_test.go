@@ -17,7 +17,7 @@ func (o *observer) mustHaveKeptPromises() {
 	o.checkRequests()
 	o.checkInstances()
 	for _, key := range o.instances {
-		o.checkReceipts(key)
+		o.checkDedupRecords(key)
 	}
 	for id, a := range o.accepted {
 		if a.GetPublish() != nil {
@@ -77,7 +77,7 @@ func (o *observer) checkInstances() {
 			require.False(o.t, w.Pending, "%d still waits for the directory", key)
 			require.False(o.t, w.Kind == process.TimerWait && w.DueAt <= o.now, "a timer of %d is overdue", key)
 			if w.Kind == process.JobWait {
-				jobs[JobChange{Type: w.Name, Place: JobPlace{Since: w.OpenedAt, Key: w.Key}}] = true
+				jobs[JobChange{Type: w.Name, Position: JobPosition{Since: w.OpenedAt, Key: w.Key}}] = true
 			}
 		}
 	}
@@ -91,7 +91,7 @@ func (o *observer) checkInstances() {
 
 // P2 and P3, as one instance sees them. An element with several tokens has a catch for
 // each, and they are served oldest first.
-func (o *observer) checkReceipts(key uint64) {
+func (o *observer) checkDedupRecords(key uint64) {
 	opened := map[string][]seenEvent{}
 	countsFrom := map[uint64]int64{}
 	tokens := map[string]int{}
@@ -122,7 +122,7 @@ func (o *observer) checkReceipts(key uint64) {
 			lastMessage[e.CorrelationKey] = e.Key
 			// A message does not expire before it has been acknowledged.
 			expiry := o.expiryFor(consumerID{o.processOf[key], e.CorrelationKey}, m, waitOf{key, wait().Version}, e.Time)
-			require.Less(o.t, countsFrom[wait().Version]-maxDoubt, max(expiry, m.pendingUntil), "%d took an expired message", key)
+			require.Less(o.t, countsFrom[wait().Version]-maxUncertainty, max(expiry, m.pendingUntil), "%d took an expired message", key)
 		case e.Type == "TIMER_FIRED":
 			latestDue = max(latestDue, e.DueAt)
 		case e.Type == "SIGNAL_RECEIVED":
@@ -134,7 +134,7 @@ func (o *observer) checkReceipts(key uint64) {
 			require.Positive(o.t, catchesLeft[catch], "%d caught %s twice", key, catch)
 			catchesLeft[catch]--
 			if wait().tick > ackedAt { // Its cause must have come earlier. The rule after this one covers requests.
-				require.LessOrEqual(o.t, latestDue, o.signals[e.RequestId].ackedTime+maxDoubt, "%d began to wait after %s", key, e.RequestId)
+				require.LessOrEqual(o.t, latestDue, o.signals[e.RequestId].ackedTime+maxUncertainty, "%d began to wait after %s", key, e.RequestId)
 			}
 			require.Less(o.t, latestSent, ackedAt, "%s was overtaken at %d", e.RequestId, key)
 		}

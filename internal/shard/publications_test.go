@@ -37,7 +37,7 @@ func (o *observer) sawPublication(r *replica, result Result) {
 		m = &seenMessage{key: result.Key}
 		o.messages[result.Key] = m
 	}
-	if expiresAt := r.mailboxes.Message(m.key).ExpiresAt; expiresAt != m.expiresAt {
+	if expiresAt := r.correlationBuffers.Message(m.key).ExpiresAt; expiresAt != m.expiresAt {
 		m.expiresAt = expiresAt
 		m.timeToLive = expiresAt - r.Meta.Now
 		m.publishedAt = append(m.publishedAt, o.tick)
@@ -53,7 +53,7 @@ func (o *observer) sawCommit(r *replica, now int64) {
 			continue
 		}
 		m.pendingUntil = now
-		if msg := r.mailboxes.Message(m.key); msg == nil || !r.mailboxes.Delays(m.key, nil) {
+		if msg := r.correlationBuffers.Message(m.key); msg == nil || !r.correlationBuffers.Delays(m.key, nil) {
 			m.pending = false
 			m.acknowledgedUntil = m.expiresAt
 		}
@@ -81,7 +81,7 @@ func (o *observer) sawWaits(key uint64, events []*api.Event) {
 	o.openWaits[key] = slices.DeleteFunc(open, func(w process.Wait) bool {
 		closed := !o.isOpen(waitOf{key, w.ID})
 		if id := (consumerID{o.processOf[key], w.CorrelationKey}); closed && !endedAtOnce {
-			o.stays[id] = append(o.stays[id], stay{wait: waitOf{key, w.ID}, opened: w.OpenedAt - maxDoubt, closed: last.Time})
+			o.stays[id] = append(o.stays[id], interval{wait: waitOf{key, w.ID}, opened: w.OpenedAt - maxUncertainty, closed: last.Time})
 		}
 		return closed
 	})
@@ -90,10 +90,10 @@ func (o *observer) sawWaits(key uint64, events []*api.Event) {
 // expiryFor returns a time after which a message had expired for its taker, judging by that instance's waits that had
 // closed when it was taken, other than the one that took it.
 func (o *observer) expiryFor(id consumerID, m *seenMessage, taker waitOf, takenAt int64) int64 {
-	stays := slices.DeleteFunc(slices.Clone(o.stays[id]), func(s stay) bool {
-		return s.wait.instance != taker.instance || s.wait == taker || s.closed > takenAt+maxDoubt
+	stays := slices.DeleteFunc(slices.Clone(o.stays[id]), func(s interval) bool {
+		return s.wait.instance != taker.instance || s.wait == taker || s.closed > takenAt+maxUncertainty
 	})
-	slices.SortFunc(stays, func(a, b stay) int { return cmp.Compare(a.opened, b.opened) })
+	slices.SortFunc(stays, func(a, b interval) int { return cmp.Compare(a.opened, b.opened) })
 	return expiryAfter(stays, m.expiresAt, m.timeToLive)
 }
 
@@ -207,9 +207,9 @@ func TestAMailboxsOnlyMessageTakesTwoRowsAndKeepsItsID(t *testing.T) {
 	c.settle()
 	r := c.shards[1]
 	require.Zero(t, countRows(&r.State, rows.TableLastTaken))
-	boxes := r.Rows.FirstKeys(rows.In(rows.TableMailbox), rows.In(rows.TableMailbox).End(), 2)
-	require.Len(t, boxes, 1)
-	require.Less(t, len(r.Rows.Get(boxes[0])), 50)
+	buffers := r.Rows.FirstKeys(rows.In(rows.TableBuffer), rows.In(rows.TableBuffer).End(), 2)
+	require.Len(t, buffers, 1)
+	require.Less(t, len(r.Rows.Get(buffers[0])), 50)
 
 	require.Equal(t, first, c.must(id, "", publish("item", "k2", hour, nil)))
 	require.NotEqual(t, first, c.must("second", "", publish("item", "k2", hour, nil)))

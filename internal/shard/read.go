@@ -42,11 +42,11 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 			res.Result = &api.Response_UserTask{UserTask: task}
 		}
 	case *api.Request_GetMessage:
-		if status := s.mailboxes.Describe(op.GetMessage.MessageKey, now); status != nil {
+		if status := s.correlationBuffers.Describe(op.GetMessage.MessageKey, now); status != nil {
 			res.Result = &api.Response_Message{Message: status}
 		}
 	case *api.Request_ListMessages:
-		res.Result = &api.Response_Messages{Messages: s.mailboxes.List(op.ListMessages, now)}
+		res.Result = &api.Response_Messages{Messages: s.correlationBuffers.List(op.ListMessages, now)}
 	case *api.Request_GetSignal:
 		if b := s.directory.BroadcastRow(op.GetSignal.SignalKey); b != nil {
 			res.Result = &api.Response_Signal{Signal: &api.SignalStatus{
@@ -116,13 +116,13 @@ func (s *Shard) DiskLow() bool { return s.Meta.DiskLow }
 func (s *Shard) FirstAnswer(cmd *record.Command) Result {
 	defer s.instances.Release()
 	if publish := cmd.Request.GetPublish(); publish != nil {
-		if s.mailboxes.WouldStart(cmd, publish) {
+		if s.correlationBuffers.WouldStart(cmd, publish) {
 			return Result{Code: api.Code_NOT_FOUND}
 		}
 		return state.Refuse(api.Code_UNKNOWN, "this message starts no instance")
 	}
 	result := s.starts.FirstAnswer(cmd)
-	if result.Hold != 0 && s.HoldStands(result.Hold) {
+	if result.Barrier != 0 && s.BarrierIsPending(result.Barrier) {
 		return state.Refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
 	}
 	return result
@@ -171,10 +171,10 @@ func (s *Shard) RootDefinition(member uint64) uint64 {
 
 // withVariables completes an envelope from the outbox, or nil. Its message or signal is swept only once the envelope has had its effect.
 func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
-	if m.GetOffer() != nil {
-		m.Variables = s.mailboxes.Message(m.Offer.Message).GetVariables()
-		for _, next := range m.Offer.Following {
-			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.Message(next.Message).GetVariables())
+	if m.GetDeliveryAttempt() != nil {
+		m.Variables = s.correlationBuffers.Message(m.DeliveryAttempt.Message).GetVariables()
+		for _, next := range m.DeliveryAttempt.Following {
+			m.FollowingVariables = append(m.FollowingVariables, s.correlationBuffers.Message(next.Message).GetVariables())
 		}
 	} else if m.GetSignal() != nil {
 		m.Variables = s.directory.BroadcastRow(m.Signal.Key).GetVariables()
@@ -182,11 +182,11 @@ func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 	return m
 }
 
-// HoldStands reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
+// BarrierIsPending reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
 // unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
 // since their receipts stay true, and that saves the reply a commit.
-func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
-	return s.holds.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.mailboxes.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
+func (s *Shard) BarrierIsPending(name uint64, unlogged ...*record.Confirmation) bool {
+	return s.barriers.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.correlationBuffers.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
 }
 
 // SignalMayLag is signals.Directory.MayLag.

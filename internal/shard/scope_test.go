@@ -100,13 +100,13 @@ func TestARequestIDIsKnownToItsTenantAndCallerAndToNoOtherTenant(t *testing.T) {
 				require.Equal(t, state.Reused("done"), result(other, own))
 			}
 			require.Equal(t, state.Reused("done"), result(same, api.ScopeOfTenants(tenant)))
-			strangers := []*api.Scope{worker("pack", "zeta"), api.ScopeOfTenants("zeta"), worker("ship", tenant)}
+			outsiders := []*api.Scope{worker("pack", "zeta"), api.ScopeOfTenants("zeta"), worker("ship", tenant)}
 			if tenant != api.DefaultTenant {
-				strangers = append(strangers, worker("pack"), api.ScopeOfTenants())
+				outsiders = append(outsiders, worker("pack"), api.ScopeOfTenants())
 			}
-			for _, stranger := range strangers {
-				require.Equal(t, hidden, result(same, stranger))
-				require.Equal(t, hidden, result(other, stranger))
+			for _, outsider := range outsiders {
+				require.Equal(t, hidden, result(same, outsider))
+				require.Equal(t, hidden, result(other, outsider))
 			}
 		}
 		check()
@@ -124,7 +124,7 @@ func TestARequestIDThatAnEarlierBuildKeptWithoutItsTenantAnswersOnlyItsRepeat(t 
 	s := c.owner(keys.Slot(key))
 	s.Begin(c.now, c.now)
 	for id, fingerprint := range map[string]uint64{"default": plain, "acme": inAcme} {
-		s.Rows.Put(rows.Annex(key, rows.AnnexReceipt).Number(key).Text(id), rows.NumberValue(fingerprint))
+		s.Rows.Put(rows.Aux(key, rows.AuxDedupRecord).Number(key).Text(id), rows.NumberValue(fingerprint))
 	}
 	s.instances.Remove(key, nil)
 	answer := func(id string, fingerprint, former uint64, scope *api.Scope) api.Code {

@@ -246,7 +246,7 @@ func TestAnInstanceInASegmentCanBeSetAside(t *testing.T) {
 	r := c.shards[0]
 	c.commit(r, &record.Command{SetAside: &record.SetAside{Instance: ended[1]}})
 	require.Equal(t, []uint64{ended[0], ended[2]}, r.listAll())
-	require.Contains(t, string(r.Rows.Get(rows.Annex(ended[1], rows.AnnexSetAside))), "secret-1-")
+	require.Contains(t, string(r.Rows.Get(rows.Aux(ended[1], rows.AuxSetAside))), "secret-1-")
 }
 
 func TestAChildThatItsParentKeepsDoesNotKeepItsNeighbours(t *testing.T) {

@@ -71,6 +71,6 @@ func (s *Shard) setAside(order *record.SetAside) {
 		s.Meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
 	}
 	if s.instances.SetAside(order.Instance) {
-		s.families.WakeRunOf(order.Instance)
+		s.callTrees.WakeRunOf(order.Instance)
 	}
 }

@@ -36,13 +36,13 @@ start -> take`)
 	require.Equal(t, []uint64{other}, r.listAll())
 	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("c", "", cancel(aside))).Code)
 	var jobs []uint64
-	r.Jobs("work", JobPlace{}, func(place JobPlace, instance uint64) bool {
+	r.Jobs("work", JobPosition{}, func(place JobPosition, instance uint64) bool {
 		jobs = append(jobs, instance, place.Key)
 		return true
 	})
 	require.Nil(t, r.Job(jobs[0], jobs[1], nil))
 	require.NotNil(t, r.Job(jobs[2], jobs[3], nil))
-	require.NotNil(t, r.store.Get(rows.Annex(aside, rows.AnnexSetAside)), "its journal is kept")
+	require.NotNil(t, r.store.Get(rows.Aux(aside, rows.AuxSetAside)), "its journal is kept")
 	c.must("again", "k1", start("p", "parcel", nil))
 	c.cancelAll()
 	c.outliveEverything()

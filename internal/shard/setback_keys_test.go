@@ -60,7 +60,7 @@ func (c *cluster) history(instance uint64, kind api.Search_Kind) []*process.Reco
 	return records
 }
 
-var setbacks = map[string]func(*losingCluster, func()){
+var rollbacks = map[string]func(*losingCluster, func()){
 	"loss": func(c *losingCluster, lost func()) { c.lose(1, lost) },
 	"restore": func(c *losingCluster, lost func()) {
 		generation := c.shards[0].Config.Generation
@@ -71,13 +71,13 @@ var setbacks = map[string]func(*losingCluster, func()){
 }
 
 func TestAnInstanceThatIsSetBackUsesNoKeyAgain(t *testing.T) {
-	for name, setBack := range setbacks {
+	for name, rollBack := range rollbacks {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, afterInspection)
 			instance := c.begin("start")
 			used := map[uint64]*api.Wait{}
 			for range 3 {
-				setBack(c, func() {
+				rollBack(c, func() {
 					for key, w := range c.keysAfterInspection(instance) {
 						require.NotContains(t, used, key, "%v", w)
 						owner, _ := c.shards[0].instances.OfMember(key)
@@ -91,14 +91,14 @@ func TestAnInstanceThatIsSetBackUsesNoKeyAgain(t *testing.T) {
 }
 
 func TestAnInstanceThatIsSetBackNumbersNoEvaluationOrSubscriptionAgain(t *testing.T) {
-	for name, setBack := range setbacks {
+	for name, rollBack := range rollbacks {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, "inspect: serviceTask; job inspect\n"+decides+"\nwait: receiveTask; message item k1\nstart -> inspect -> rule -> wait")
 			c.deployDecisions("fee: =1")
 			instance := c.begin("start")
 			var used []uint64
 			for range 3 {
-				setBack(c, func() {
+				rollBack(c, func() {
 					c.must("inspected", "", complete(c.jobsOf(instance)[0], nil))
 					c.settle()
 					open := c.history(instance, api.Search_MESSAGE_SUBSCRIPTIONS)[0].Item

@@ -120,13 +120,13 @@ func (d *depot) batch() {
 // serve asks what a leader asks after a commit: whether replies may leave, and what the new jobs are.
 func (r *replica) serve(results []Result, effects *Effects) {
 	for _, result := range results {
-		if result.Hold != 0 {
-			r.HoldStands(result.Hold)
+		if result.Barrier != 0 {
+			r.BarrierIsPending(result.Barrier)
 		}
 	}
 	for _, job := range effects.Jobs {
 		if job.Queued {
-			r.Job(keys.Head(job.Place.Key), job.Place.Key, nil)
+			r.Job(keys.Head(job.Position.Key), job.Position.Key, nil)
 		}
 	}
 }
@@ -138,7 +138,7 @@ func (d *depot) react(r *replica, effects *Effects) {
 			reference := d.id()
 			last := len(d.booked) - 1
 			d.booked[last] = append(d.booked[last], reference)
-			d.send("", complete(job.Place.Key, []byte(`{"customsRef":"`+reference+`"}`)))
+			d.send("", complete(job.Position.Key, []byte(`{"customsRef":"`+reference+`"}`)))
 		}
 	}
 	confirming := new(record.Command)

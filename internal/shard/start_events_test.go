@@ -18,7 +18,7 @@ func TestStartEventsNeverReturnToAnEarlierCatalog(t *testing.T) {
 		events := []*record.StartEvent{{Name: "order", Definitions: definitions}}
 		return c.commit(r, &record.Command{StartEvents: &record.StartEvents{CatalogVersion: version, Partial: partial, Events: events}})[0]
 	}
-	confirmed := func(result Result) uint64 { return result.Receipt.StartEvents.CatalogVersion }
+	confirmed := func(result Result) uint64 { return result.Ack.StartEvents.CatalogVersion }
 
 	require.EqualValues(t, 5, confirmed(update(5, false, 1)))
 	require.EqualValues(t, 5, confirmed(update(9, true, 2)), "a part of a version confirms nothing")

@@ -120,7 +120,7 @@ func TestAnErasureKeepsNoResultThatNoRepeatIsOwed(t *testing.T) {
 	c.now += hour
 	for _, key := range []uint64{old, c.must("not awaited", "", start("p", "", nil))} {
 		c.must("erase", "", erase(key))
-		require.Nil(t, c.home(key).Rows.Get(rows.Annex(key, rows.AnnexResult)))
+		require.Nil(t, c.home(key).Rows.Get(rows.Aux(key, rows.AuxResult)))
 	}
 	c.mustLeaveNothing()
 }

@@ -76,7 +76,7 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 					if throws && suspends {
 						want = ifHeld
 					}
-					require.Equal(t, want, c.tellFamily(strings.Fields(story.steps), suspends))
+					require.Equal(t, want, c.tellCallTree(strings.Fields(story.steps), suspends))
 					c.mustLeaveNothing()
 				})
 			})
@@ -84,8 +84,8 @@ func TestASuspensionOfAFamilyLeavesTheSameJobs(t *testing.T) {
 	}
 }
 
-// tellFamily returns the elements of the parent's jobs at the end. The message, and what was refused, is sent after the resumption.
-func (c *cluster) tellFamily(steps []string, suspends bool) string {
+// tellCallTree returns the elements of the parent's jobs at the end. The message, and what was refused, is sent after the resumption.
+func (c *cluster) tellCallTree(steps []string, suspends bool) string {
 	key := c.tell("r", start("p", "", []byte(`{"x":0,"y":0}`)))
 	members := slices.SortedFunc(slices.Values(c.allInstances()), byAge)
 	open := c.openJobs()

@@ -32,7 +32,7 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 func (s *Shard) SweptWith(origin, row []byte) []byte {
 	switch {
 	case row[0] == messages.RowKey(0)[0]:
-		return s.mailboxes.MailboxRow(keys.FromAge(row[1:]))
+		return s.correlationBuffers.BufferRow(keys.FromAge(row[1:]))
 	case origin[0] != instances.LocatorKey(0)[0]:
 	case row[0] == origin[0]:
 		return s.instances.Segments.HomeOf(keys.FromAge(origin[1:]))

@@ -26,7 +26,7 @@ func TestAnOldParentIsRefoldedBeforeItTakesTheResultOfItsChild(t *testing.T) {
 	job := c.openJobs()["work"]
 	r := c.home(key)
 	r.reopenInFormat(3, func() {
-		snapshot := rows.Annex(key, rows.AnnexSnapshot)
+		snapshot := rows.Aux(key, rows.AuxSnapshot)
 		r.Rows.Put(snapshot, bytes.ReplaceAll(r.Rows.Get(snapshot), []byte("Ritz"), []byte("lost")))
 	})
 	require.Equal(t, `"lost"`, c.variable(key, "hotel"))
@@ -48,11 +48,11 @@ func TestALongBacklogIsThawedOverSeveralEntries(t *testing.T) {
 	r := c.home(key)
 	require.True(t, r.instances.Get(key).Running())
 	r.reopenInFormat(4, func() {
-		r.Rows.Delete(rows.Annex(key, rows.AnnexSuspension))
+		r.Rows.Delete(rows.Aux(key, rows.AuxSuspension))
 		inst := r.instances.Get(key).Instance
 		r.timers.Remove(inst, inst.Pause())
 		for n := range writes {
-			r.families.Collect(inst, &record.Input{At: c.now, Cause: r.Unheld().Record(), Writes: []*record.ScopeWrite{
+			r.callTrees.Collect(inst, &record.Input{At: c.now, Causal: r.WithoutBarrier().Record(), Writes: []*record.ScopeWrite{
 				{Variables: padded("v", nearlyMaximal-n)}, {Variables: numbered(0)},
 			}})
 		}

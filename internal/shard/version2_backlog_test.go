@@ -17,10 +17,10 @@ func (c *cluster) queueAsVersion2(key uint64, id string, req *api.Request) {
 	r := c.home(key)
 	r.Begin(c.now, c.now)
 	i := r.instances.Get(key)
-	in := &record.Input{Instance: key, At: c.now, Request: c.command(id, "", req), Journalled: true, Cause: r.Cause.Released().Record()}
+	in := &record.Input{Instance: key, At: c.now, Request: c.command(id, "", req), Journalled: true, Causal: r.Causal.Released().Record()}
 	_, what, variables := families.DescribeInput(in)
 	r.instances.Record(i, r.Runner.NoteQueued(i.Instance, process.Cause{Time: c.now, RequestID: id}, what, variables))
-	r.families.Collect(i.Instance, in)
+	r.callTrees.Collect(i.Instance, in)
 	r.Commit()
 }
 

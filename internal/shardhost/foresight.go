@@ -148,7 +148,7 @@ func (f *costEstimator) timeFor(steps estimate) (each, sampled time.Duration) {
 	if steps.quicker == 0 {
 		each = max(each, metered)
 	}
-	alwaysAccepted := max(fewestInHotSpot, minSamples*f.costlySites) * shard.TimersPerBooking
+	alwaysAccepted := max(fewestInHotSpot, minSamples*f.costlySites) * shard.TimersPerSample
 	return each, min(metered, fireWithin/time.Duration(alwaysAccepted))
 }
 
@@ -185,7 +185,7 @@ func (f *costEstimator) dryRun(forecast *forecast) flow.Work {
 	forecast.extra = max(0, forecast.extra-1)
 	before := s.LoadedBytes()
 	work := 0
-	s.Rehearse(forecast.latest.Instance, forecast.latest.Wait, func(step int) bool {
+	s.DryRun(forecast.latest.Instance, forecast.latest.Wait, func(step int) bool {
 		if f.leader.OnWork != nil {
 			f.leader.OnWork(flow.Work(step))
 		}
@@ -269,9 +269,9 @@ func (f *forecast) countOpen(timers shard.ExpectedTimers, now time.Duration) {
 }
 
 // stepsAfter returns what the steps after a booking's timers cost, as far as that is known.
-func (f *costEstimator) stepsAfter(b shard.Booking) int64 {
+func (f *costEstimator) stepsAfter(b shard.TimerSample) int64 {
 	if forecast := f.forecasts[b.TimerSite]; forecast != nil {
-		return forecast.work * shard.TimersPerBooking
+		return forecast.work * shard.TimersPerSample
 	}
 	return 0
 }

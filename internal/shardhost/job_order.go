@@ -14,7 +14,7 @@ import (
 const maxSpans, maxTurns = 1024, 1024
 
 type queuedJob struct {
-	place    shard.JobPlace
+	place    shard.JobPosition
 	instance uint64
 }
 
@@ -27,12 +27,12 @@ type roundRobin struct {
 
 // restart has a queue forget what it knows, and finds its first job.
 func (j *jobLeaser) restart(jobType string, q *jobQueue) {
-	q.from = shard.JobPlace{}
+	q.from = shard.JobPosition{}
 	if q.roundRobin != nil {
 		q.roundRobin.taken = nil
 	}
-	for _, from := range []shard.JobPlace{{JobLine: shard.JobLine{Group: 1}}, {}} {
-		j.shard.Jobs(jobType, from, func(place shard.JobPlace, _ uint64) bool {
+	for _, from := range []shard.JobPosition{{JobLine: shard.JobLine{Group: 1}}, {}} {
+		j.shard.Jobs(jobType, from, func(place shard.JobPosition, _ uint64) bool {
 			q.from = place
 			q.reopen(place)
 			return false
@@ -41,7 +41,7 @@ func (j *jobLeaser) restart(jobType string, q *jobQueue) {
 }
 
 // reopen records that the job at a place is free.
-func (q *jobQueue) reopen(place shard.JobPlace) {
+func (q *jobQueue) reopen(place shard.JobPosition) {
 	if place.Compare(q.from) < 0 {
 		q.from = place
 	}
@@ -54,7 +54,7 @@ func (q *jobQueue) reopen(place shard.JobPlace) {
 }
 
 // served records that a job has had the turn of its key.
-func (q *jobQueue) served(place shard.JobPlace) {
+func (q *jobQueue) served(place shard.JobPosition) {
 	if q.roundRobin != nil {
 		q.roundRobin.turns[place.Priority] = place.Group + 1
 	}
@@ -70,7 +70,7 @@ func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (j
 		limit = 0
 	}
 	drained = true
-	j.shard.Jobs(jobType, q.from, func(place shard.JobPlace, instance uint64) bool {
+	j.shard.Jobs(jobType, q.from, func(place shard.JobPosition, instance uint64) bool {
 		if j.leases.holds(place) {
 			return true
 		}
@@ -98,7 +98,7 @@ func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int
 	for head.place != shard.EndOfJobs && len(jobs) < limit && turn.Priority >= least {
 		job := head
 		if turn.Group > head.place.Group {
-			if later := j.firstFree(jobType, r, shard.JobPlace{JobLine: turn}); later.place != shard.EndOfJobs && later.place.Priority == turn.Priority {
+			if later := j.firstFree(jobType, r, shard.JobPosition{JobLine: turn}); later.place != shard.EndOfJobs && later.place.Priority == turn.Priority {
 				job = later
 			}
 		}
@@ -122,12 +122,12 @@ func (j *jobLeaser) isContended(jobType string) bool {
 	if q.roundRobin == nil {
 		return false
 	}
-	other := j.firstFree(jobType, q.roundRobin, shard.JobPlace{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
+	other := j.firstFree(jobType, q.roundRobin, shard.JobPosition{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
 	return other != shard.EndOfJobs && other.Priority == q.from.Priority
 }
 
 // firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
-func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPlace) queuedJob {
+func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPosition) queuedJob {
 	s := &j.search
 	if s.visitor == nil {
 		s.leases = j.leases
@@ -147,14 +147,14 @@ func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPlace
 // A freeSearch is the state of firstFree. A leaser keeps one, because a closure would cost each job several allocations.
 type freeSearch struct {
 	leases  *leaseTable
-	visitor func(shard.JobPlace, uint64) bool
+	visitor func(shard.JobPosition, uint64) bool
 	taken   spans
 	found   queuedJob
 	// resumeAt is the end of a span that the scan has run into.
-	resumeAt shard.JobPlace
+	resumeAt shard.JobPosition
 }
 
-func (s *freeSearch) visit(place shard.JobPlace, instance uint64) bool {
+func (s *freeSearch) visit(place shard.JobPosition, instance uint64) bool {
 	if beyond := s.taken.skip(place); beyond != place {
 		s.resumeAt = beyond
 		return false
@@ -171,11 +171,11 @@ func (s *freeSearch) visit(place shard.JobPlace, instance uint64) bool {
 type spans []span
 
 // A span begins at from, and ends before to.
-type span struct{ from, to shard.JobPlace }
+type span struct{ from, to shard.JobPosition }
 
 // find returns the index of the first span that does not end before a place, or at it.
-func (s spans) find(place shard.JobPlace) int {
-	i, endsThere := slices.BinarySearchFunc(s, place, func(s span, p shard.JobPlace) int { return s.to.Compare(p) })
+func (s spans) find(place shard.JobPosition) int {
+	i, endsThere := slices.BinarySearchFunc(s, place, func(s span, p shard.JobPosition) int { return s.to.Compare(p) })
 	if endsThere {
 		i++
 	}
@@ -183,7 +183,7 @@ func (s spans) find(place shard.JobPlace) int {
 }
 
 // skip returns the first place from some place on that is in no span.
-func (s spans) skip(place shard.JobPlace) shard.JobPlace {
+func (s spans) skip(place shard.JobPosition) shard.JobPosition {
 	if i := s.find(place); i < len(s) && s[i].from.Compare(place) <= 0 {
 		return s[i].to
 	}
@@ -191,7 +191,7 @@ func (s spans) skip(place shard.JobPlace) shard.JobPlace {
 }
 
 // add merges the new span with those that it touches.
-func (s *spans) add(from, to shard.JobPlace) {
+func (s *spans) add(from, to shard.JobPosition) {
 	if from == to {
 		return
 	}
@@ -213,7 +213,7 @@ func (s *spans) add(from, to shard.JobPlace) {
 }
 
 // cut takes one place out.
-func (s *spans) cut(place shard.JobPlace) {
+func (s *spans) cut(place shard.JobPosition) {
 	i := s.find(place)
 	if i == len(*s) || (*s)[i].from.Compare(place) > 0 {
 		return

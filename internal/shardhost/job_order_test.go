@@ -43,10 +43,10 @@ func (r *rig) takeCalls(most int, fetch uint64) []*api.Job {
 }
 
 // freeCalls reads the whole queue, without what the leader remembers of it.
-func (r *rig) freeCalls() map[uint64]shard.JobPlace {
-	free := map[uint64]shard.JobPlace{}
-	var last shard.JobPlace
-	r.host.shard.Jobs("call", shard.JobPlace{}, func(place shard.JobPlace, _ uint64) bool {
+func (r *rig) freeCalls() map[uint64]shard.JobPosition {
+	free := map[uint64]shard.JobPosition{}
+	var last shard.JobPosition
+	r.host.shard.Jobs("call", shard.JobPosition{}, func(place shard.JobPosition, _ uint64) bool {
 		require.Negative(r.t, last.Compare(place), "the rows are in another order than their places")
 		last = place
 		if !r.host.leases.holds(place) {
@@ -105,7 +105,7 @@ func TestJobsGoByPriorityThenInTurnsThenByAgeWhateverHappensToTheQueue(t *testin
 	}
 }
 
-func requireIsNext(t *testing.T, job *api.Job, free map[uint64]shard.JobPlace, passedOver map[shard.JobLine]map[shard.JobLine]bool) {
+func requireIsNext(t *testing.T, job *api.Job, free map[uint64]shard.JobPosition, passedOver map[shard.JobLine]map[shard.JobLine]bool) {
 	place, isFree := free[job.Key]
 	require.True(t, isFree)
 	require.Equal(t, place.Priority, job.Priority)
@@ -147,7 +147,7 @@ func TestAJobThatIsReprioritizedKeepsItsLeaseAndReturnsToItsNewPlace(t *testing.
 func TestSpansAreTheSetOfPlacesThatWereAddedAndNotCut(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 0))
 	const length = 60
-	places := []shard.JobPlace{{Since: 9}}
+	places := []shard.JobPosition{{Since: 9}}
 	for len(places) <= length {
 		places = append(places, places[len(places)-1].Next())
 	}

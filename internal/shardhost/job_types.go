@@ -32,7 +32,7 @@ func (j *jobLeaser) listTypes() {
 	j.setOverflowed(len(types) > maxUnwanted)
 	for _, jobType := range types {
 		if j.queues[jobType] == nil {
-			j.offer(jobType, shard.JobPlace{})
+			j.offer(jobType, shard.JobPosition{})
 		}
 	}
 }
@@ -60,8 +60,8 @@ func (j *jobLeaser) want(jobType string) {
 	if known {
 		return
 	}
-	j.shard.Jobs(jobType, shard.JobPlace{}, func(shard.JobPlace, uint64) bool {
-		j.offer(jobType, shard.JobPlace{})
+	j.shard.Jobs(jobType, shard.JobPosition{}, func(shard.JobPosition, uint64) bool {
+		j.offer(jobType, shard.JobPosition{})
 		return false
 	})
 }

@@ -24,8 +24,8 @@ func TestReplayingAJobsEarlierFailureDoesNotEndItsLease(t *testing.T) {
 	require.Equal(t, 1, r.work(time.Millisecond))
 
 	for l := range r.host.leases.all {
-		earlier := shard.JobPlace{Since: l.place.Since - 1, Key: l.place.Key}
-		r.host.jobsChanged([]shard.JobChange{{Type: l.jobType, Place: earlier}, {Type: l.jobType, Place: l.place, Queued: true}})
+		earlier := shard.JobPosition{Since: l.place.Since - 1, Key: l.place.Key}
+		r.host.jobsChanged([]shard.JobChange{{Type: l.jobType, Position: earlier}, {Type: l.jobType, Position: l.place, Queued: true}})
 	}
 	require.Zero(t, r.work(time.Millisecond))
 }
@@ -66,7 +66,7 @@ func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
 	r.clock.Advance(midnight + time.Second)
 	held, _ := r.host.leases.of(r.fetch(activation("release", 1))[0])
 	timeout := time.Hour.Milliseconds()
-	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
+	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
 
 	r.fetch(&wire.Lease{Abandoned: []uint64{1}})
 	require.Empty(t, r.fetch(activation("release", 2)))
@@ -80,7 +80,7 @@ func TestALeaseShowsTheStreamThatHoldsItEvenAfterARenewal(t *testing.T) {
 	ask.Activate.Holder = 7
 	held, _ := r.host.leases.of(r.fetch(ask)[0])
 	timeout := time.Hour.Milliseconds()
-	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
+	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
 
 	wait := &api.Wait{Kind: "JOB", Key: held.place.Key}
 	r.host.leader.jobs.showHolders(wait)
@@ -92,7 +92,7 @@ func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	r.store(1)
 	r.clock.Advance(midnight + time.Second)
 	for n := range uint64(maxLeases) {
-		r.host.leases.put(lease{jobType: "export", place: shard.JobPlace{Key: 1<<62 + n}, until: 1000 * time.Hour})
+		r.host.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
 	require.Zero(t, r.host.leases.roomFor("export"))
 	require.Len(t, r.fetch(activation("release", 1)), 1)
@@ -105,7 +105,7 @@ func TestTheLeasesOfTenThousandTypesLeaveRoomForOthers(t *testing.T) {
 	for n := range 10_000 {
 		jobType := fmt.Sprint("export-", n)
 		for range r.host.leases.roomFor(jobType) {
-			r.host.leases.put(lease{jobType: jobType, place: shard.JobPlace{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
+			r.host.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
 	require.LessOrEqual(t, len(r.host.leases.byJob), 2*maxLeases)
@@ -119,7 +119,7 @@ func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 	for n := 0; len(r.host.leases.byJob) < 2*maxLeases; n++ {
 		jobType := fmt.Sprint("export-", n)
 		for range r.host.leases.roomFor(jobType) {
-			r.host.leases.put(lease{jobType: jobType, place: shard.JobPlace{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
+			r.host.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
 	require.Len(t, r.fetch(activation("release", 1)), 1)
@@ -130,7 +130,7 @@ func TestAProcessGetsOnlyItsShareOnceTheLeasesAreUsedUp(t *testing.T) {
 	r.store(3 * processShare)
 	r.clock.Advance(midnight + time.Second)
 	for n := range uint64(2 * maxLeases) {
-		r.host.leases.put(lease{jobType: "export", place: shard.JobPlace{Key: 1<<62 + n}, until: 1000 * time.Hour})
+		r.host.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
 	fetch := func() []uint64 {
 		ask := activation("release", 1)

@@ -44,7 +44,7 @@ func (h *Host) TakeLeases(encoded []byte) {
 		return
 	}
 	for _, l := range passed.Leases {
-		place := shard.JobPlace{Since: l.Since, Key: l.Job}
+		place := shard.JobPosition{Since: l.Since, Key: l.Job}
 		until, changed := h.leases.changedUnheld[place]
 		place.JobLine = shard.JobLine{Priority: l.Priority, Group: l.Group}
 		if !changed {
@@ -60,7 +60,7 @@ func (h *Host) TakeLeases(encoded []byte) {
 }
 
 // noteChange remembers that the log has ended or renewed a lease, which the former leader may yet pass on as it was.
-func (t *leaseTable) noteChange(place shard.JobPlace, until time.Duration) {
+func (t *leaseTable) noteChange(place shard.JobPosition, until time.Duration) {
 	place.JobLine = shard.JobLine{} // The line may change in between.
 	if _, known := t.changedUnheld[place]; !known && t.holds(place) {
 		return

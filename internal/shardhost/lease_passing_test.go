@@ -12,7 +12,7 @@ import (
 
 func TestPassedLeasesGiveWayToWhatTheLogHasSaidSince(t *testing.T) {
 	former := newRig(t)
-	place := func(job uint64) shard.JobPlace { return shard.JobPlace{Since: 7, Key: job} }
+	place := func(job uint64) shard.JobPosition { return shard.JobPosition{Since: 7, Key: job} }
 	const kept, ended, given, extended = 1, 2, 3, 4
 	for job := range uint64(4) {
 		former.host.leases.put(lease{jobType: "t", place: place(job + 1), until: former.host.Runtime.Now() + time.Hour, worker: "w", fetch: 9})
@@ -20,9 +20,9 @@ func TestPassedLeasesGiveWayToWhatTheLogHasSaidSince(t *testing.T) {
 	next := newRig(t)
 	now := next.host.Runtime.Now()
 	next.host.jobsChanged([]shard.JobChange{
-		{Type: "t", Place: place(ended)},
-		{Type: "t", Place: place(given), Lease: new(int64(0))},
-		{Type: "t", Place: place(extended), Lease: new(2 * time.Hour.Milliseconds())},
+		{Type: "t", Position: place(ended)},
+		{Type: "t", Position: place(given), Lease: new(int64(0))},
+		{Type: "t", Position: place(extended), Lease: new(2 * time.Hour.Milliseconds())},
 	})
 	next.host.TakeLeases(former.host.PassLeases())
 	next.host.leader.jobs.expire(now)

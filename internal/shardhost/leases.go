@@ -19,7 +19,7 @@ const (
 // A lease reserves a job for one worker until a time on the runtime's clock.
 type lease struct {
 	jobType string
-	place   shard.JobPlace
+	place   shard.JobPosition
 	until   time.Duration
 	// worker is the name that it gave, if any. It is empty too for a lease that a renewal has restored.
 	worker string
@@ -43,7 +43,7 @@ type leaseTable struct {
 	ofType    map[string]int
 	ofProcess map[uint64]int
 	// changedUnheld has the new ends of leases that were not in the table; see noteChange.
-	changedUnheld map[shard.JobPlace]time.Duration
+	changedUnheld map[shard.JobPosition]time.Duration
 	// lines has those of the leased jobs that are not in the zero line.
 	lines map[uint64]shard.JobLine
 	// sawMove says that the priority of a job without a lease in the table has changed at some time.
@@ -70,14 +70,14 @@ type sharedTerms struct {
 func newLeaseTable() *leaseTable {
 	return &leaseTable{
 		byJob: map[uint64]packedLease{}, terms: map[uint64]*sharedTerms{}, numbers: map[leaseTerms]uint64{},
-		ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPlace]time.Duration{},
+		ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPosition]time.Duration{},
 		lines: map[uint64]shard.JobLine{},
 	}
 }
 
 func (t *leaseTable) unpack(job uint64, p packedLease) lease {
 	terms := t.terms[p.terms]
-	return lease{terms.jobType, shard.JobPlace{Since: p.since, Key: job, JobLine: t.lines[job]}, p.until, terms.worker, terms.holder, p.fetch, terms.process}
+	return lease{terms.jobType, shard.JobPosition{Since: p.since, Key: job, JobLine: t.lines[job]}, p.until, terms.worker, terms.holder, p.fetch, terms.process}
 }
 
 // of returns the lease of a job, if it has one.
@@ -90,7 +90,7 @@ func (t *leaseTable) of(job uint64) (_ lease, leased bool) {
 }
 
 // holds reports whether the job at a place is leased.
-func (t *leaseTable) holds(place shard.JobPlace) bool {
+func (t *leaseTable) holds(place shard.JobPosition) bool {
 	p, leased := t.byJob[place.Key]
 	return leased && p.since == place.Since
 }
@@ -125,7 +125,7 @@ func (t *leaseTable) put(l lease) {
 }
 
 // move follows a job to its new place, so that it is offered there when its lease ends.
-func (t *leaseTable) move(to shard.JobPlace) {
+func (t *leaseTable) move(to shard.JobPosition) {
 	if t.holds(to) {
 		t.lines[to.Key] = to.JobLine
 	} else {

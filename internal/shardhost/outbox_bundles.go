@@ -45,7 +45,7 @@ const (
 // bundleKindOf leaves out the envelopes that can be refused, wait for a hold, or are addressed to a range of slots.
 func bundleKindOf(sent *shard.Outgoing) bundleKind {
 	switch m := sent.Other; {
-	case sent.IsOffer:
+	case sent.IsAttempt:
 		return deliveryAttempts
 	case m == nil:
 		return updates

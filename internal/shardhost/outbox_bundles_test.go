@@ -21,7 +21,7 @@ type splitReceiver struct {
 	alone   []uint32
 }
 
-func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Receipt, Outcome)) {
+func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Ack, Outcome)) {
 	var cmd record.Command
 	require.NoError(to.rig.t, cmd.UnmarshalVT(command))
 	if cmd.Envelope != nil {
@@ -35,7 +35,7 @@ func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, do
 			m.Slot = to.rig.host.shard.Slots.Last + 1
 		}
 	}
-	to.rig.Propose(flow.Ticket{}, encoded(&cmd), func(reply *wire.Reply) { done(reply.Receipt, Logged) })
+	to.rig.Propose(flow.Ticket{}, encoded(&cmd), func(reply *wire.Reply) { done(reply.Ack, Logged) })
 }
 
 func TestEnvelopesTravelInBundlesAndThoseThatWereNotReceivedFollowAlone(t *testing.T) {

@@ -37,7 +37,7 @@ type queueCounter struct {
 
 type queueCount struct {
 	// cursor is where the pass under way goes on, and soFar is what that pass has counted.
-	cursor shard.JobPlace
+	cursor shard.JobPosition
 	soFar  uint64
 	// whole is the count of the last whole pass, and passed says that there has been one.
 	whole  uint64
@@ -78,7 +78,7 @@ func (c *queueCounter) takeTurn(jobType string, q *jobQueue) int {
 		count.oldest = max(count.oldest, q.from.Since)
 	}
 	rows := 0
-	c.leader.shard.Jobs(jobType, count.cursor, func(place shard.JobPlace, _ uint64) bool {
+	c.leader.shard.Jobs(jobType, count.cursor, func(place shard.JobPosition, _ uint64) bool {
 		count.cursor = place
 		rows++
 		if _, leased := c.leader.leases.byJob[place.Key]; !leased && rows <= rowsPerTurn {
@@ -90,7 +90,7 @@ func (c *queueCounter) takeTurn(jobType string, q *jobQueue) int {
 	if rows <= rowsPerTurn {
 		count.whole = count.soFar
 		count.passed = true
-		count.cursor = shard.JobPlace{}
+		count.cursor = shard.JobPosition{}
 	}
 	return rowsPerSeek + rows
 }

@@ -257,7 +257,7 @@ func (r *readScheduler) readFeed(req *api.ReadFeed, reply replica.Reply) {
 	r.large.Add(feedFlow, &fair.Task{
 		Bytes: req.SizeVT(),
 		Slice: func() (time.Duration, bool) {
-			if r.shard.LacksSetback(r.Node.Losses()) { // Until then, it cannot be told what a cursor's number means.
+			if r.shard.LacksRollback(r.Node.Losses()) { // Until then, it cannot be told what a cursor's number means.
 				return costOfWaiting, false
 			}
 			read.Overdue = r.overdue()

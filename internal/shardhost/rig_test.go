@@ -65,7 +65,7 @@ type rig struct {
 	limit  *api.JobLimit
 	counts []func(int, bool)
 	// answered has the shortcuts that were taken.
-	answered []*record.Shortcut
+	answered []*record.DirectReply
 }
 
 func newRig(t testing.TB) *rig { return newRigOn(t, vfs.NewMem()) }
@@ -179,11 +179,11 @@ func (*rig) CountReplies(int, int)            {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 
-func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Outcome)) {
+func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Ack, Outcome)) {
 	r.t.Error("a shard that has every slot has sent an envelope")
 }
 
-func (r *rig) Answer(directReplies []*record.Shortcut) {
+func (r *rig) Answer(directReplies []*record.DirectReply) {
 	r.answered = append(r.answered, directReplies...)
 }
 

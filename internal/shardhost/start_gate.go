@@ -102,7 +102,7 @@ func (g *startGate) clear() {
 }
 
 // sampled is told of a process's new booking, and reports whether that is part of a known crowd.
-func (g *startGate) sampled(process uint64, b shard.Booking, modelOf func(definition uint64) *bpmn.Process) bool {
+func (g *startGate) sampled(process uint64, b shard.TimerSample, modelOf func(definition uint64) *bpmn.Process) bool {
 	if !g.inUse.Load() {
 		return false
 	}

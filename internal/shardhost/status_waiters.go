@@ -24,7 +24,7 @@ type statusWaiters struct {
 func (r *statusWaiters) mayLag(req *api.Request) bool {
 	key, _ := req.Target()
 	if req.GetGetSignal() == nil {
-		return r.shard.IsOnOffer(key)
+		return r.shard.IsInFlight(key)
 	}
 	return r.shard.SignalMayLag(key, len(r.outbox.unlogged[key]) > 0 || keys.Block(key) <= r.inherited)
 }

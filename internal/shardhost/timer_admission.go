@@ -58,7 +58,7 @@ type hotSpot struct {
 	process     uint64
 	first, last int64
 	// cause is the booking that led to it.
-	cause shard.Booking
+	cause shard.TimerSample
 	// The gate keeps these, for the timers that are added to the crowd all the same.
 	graceEnds, nextClosure time.Duration
 }
@@ -71,12 +71,12 @@ func newTimerAdmission(l *leaderState) *timerAdmission {
 }
 
 // committed is given the bookings of each commit.
-func (a *timerAdmission) committed(sampled []shard.Booking) {
+func (a *timerAdmission) committed(sampled []shard.TimerSample) {
 	speed := a.speed()
 	if speed == 0 {
 		return
 	}
-	var latest *shard.Booking
+	var latest *shard.TimerSample
 	for n, b := range sampled {
 		if !a.leader.gate.sampled(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
 			a.unreviewed += a.firing(b) + a.stepsAfter(b, speed)
@@ -95,7 +95,7 @@ func (a *timerAdmission) committed(sampled []shard.Booking) {
 func (a *timerAdmission) speed() int64 { return int64(a.leader.env.Pace().Assured) }
 
 // firing returns what it takes to fire a booking's timers.
-func (a *timerAdmission) firing(b shard.Booking) int64 {
+func (a *timerAdmission) firing(b shard.TimerSample) int64 {
 	if a.leader.env.Pace().Cold && !b.Soon {
 		return b.Work * coldSlowdown
 	}
@@ -103,7 +103,7 @@ func (a *timerAdmission) firing(b shard.Booking) int64 {
 }
 
 // stepsAfter returns the work of the steps after them, which cold stores do not slow.
-func (a *timerAdmission) stepsAfter(b shard.Booking, speed int64) int64 {
+func (a *timerAdmission) stepsAfter(b shard.TimerSample, speed int64) int64 {
 	return min(a.leader.costEstimator.stepsAfter(b), workIn(fireWithin, speed)/fewestInHotSpot)
 }
 
@@ -138,11 +138,11 @@ func (a *timerAdmission) tick(now time.Duration) {
 }
 
 // review returns the crowd that a booking is part of, or nil.
-func (a *timerAdmission) review(cause shard.Booking, speed int64) *hotSpot {
+func (a *timerAdmission) review(cause shard.TimerSample, speed int64) *hotSpot {
 	process := a.leader.processOf(cause.Definition)
 	var found *hotSpot
 	var period busyPeriod
-	isCostly := a.leader.costEstimator.stepsAfter(cause) >= costlyStep*shard.TimersPerBooking
+	isCostly := a.leader.costEstimator.stepsAfter(cause) >= costlyStep*shard.TimersPerSample
 	endPeriod := func() {
 		c := &hotSpot{process: process, first: period.first - hotSpotMargin.Milliseconds(), last: period.lastUnfit + hotSpotMargin.Milliseconds(), cause: cause}
 		if period.lastUnfit != 0 && c.covers(cause.Due) && a.hasPartIn(process, &period, speed) {
@@ -150,7 +150,7 @@ func (a *timerAdmission) review(cause shard.Booking, speed int64) *hotSpot {
 		}
 	}
 	from := max(cause.Due-reviewSpan.Milliseconds(), a.leader.shard.Passed()-fireWithin.Milliseconds())
-	a.leader.shard.VisitBookings(from, cause.Due+reviewSpan.Milliseconds(), func(b shard.Booking) {
+	a.leader.shard.VisitTimerSamples(from, cause.Due+reviewSpan.Milliseconds(), func(b shard.TimerSample) {
 		if period.samples == nil || b.Due > period.doneAt(speed) {
 			endPeriod()
 			period = busyPeriod{first: b.Due, samples: map[uint64]sampled{}}
@@ -191,7 +191,7 @@ type sampled struct{ count, work int64 }
 
 func (p *busyPeriod) doneAt(speed int64) int64 { return p.first + p.work*1000/speed }
 
-func (p *busyPeriod) add(b shard.Booking, speed int64) {
+func (p *busyPeriod) add(b shard.TimerSample, speed int64) {
 	p.work += b.Work
 	before := p.samples[b.Definition]
 	p.samples[b.Definition] = sampled{before.count + 1, before.work + b.Work}

@@ -281,7 +281,7 @@ func (g *Gossip) refresh() {
 				finish(false)
 				return
 			}
-			if reply.Receipt.GetChangeId() != m.changeID(min(m.Version(), reply.Response.Key)) {
+			if reply.Ack.GetChangeId() != m.changeID(min(m.Version(), reply.Response.Key)) {
 				g.Forked()
 				return
 			}

@@ -136,7 +136,7 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			if response == nil {
 				reply.Status = wire.Reply_NOT_YET
 			} else if response.GetDeployment() != nil {
-				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutOf(&cmd)}
+				reply.Ack = &record.Ack{Rollout: m.current.rolloutOf(&cmd)}
 			}
 			replies[i](reply)
 		}
@@ -148,11 +148,11 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 func (m *StateMachine) Query(call *wire.Call, reply replica.Reply) {
 	cached, n := binary.Uvarint(call.GetBody())
 	version := m.current.Version()
-	ack := &record.Receipt{ChangeId: m.current.changeID(min(cached, version))}
+	ack := &record.Ack{ChangeId: m.current.changeID(min(cached, version))}
 	if sequence, size := binary.Uvarint(call.GetBody()[max(0, n):]); size > 0 {
 		ack.SignOuts = m.signOutsAfter(sequence)
 	}
-	reply(&wire.Reply{Response: &api.Response{Key: version}, Receipt: ack})
+	reply(&wire.Reply{Response: &api.Response{Key: version}, Ack: ack})
 }
 
 // Lead implements replica.StateMachine.

@@ -14,7 +14,7 @@ func TestSignOutsAreListedOnceAndUntilTheyExpire(t *testing.T) {
 	c := newCatalog(t)
 	listed := func(after uint64) (names string, last uint64) {
 		c.machine.Query(&wire.Call{Body: SignOutsQuery(after)}, func(r *wire.Reply) {
-			for _, entry := range r.Receipt.SignOuts {
+			for _, entry := range r.Ack.SignOuts {
 				names += string(entry.Claims)
 				last = entry.Sequence
 			}

@@ -50,7 +50,7 @@ func (a *arbiter) receive(from uint64, m *wire.Arbitration) {
 		return
 	}
 	note := decodeNote(m.Note)
-	answer := &wire.Arbitration{Group: a.ID, Nonce: m.Nonce, Purpose: m.Purpose, Note: encodeNote(note), Beside: m.Beside}
+	answer := &wire.Arbitration{Group: a.ID, Nonce: m.Nonce, Purpose: m.Purpose, Note: encodeNote(note), Pipelined: m.Pipelined}
 	answer.Accepted = m.Purpose == wire.Arbitration_NOTE && a.machine.Accept(note)
 	if !answer.Accepted {
 		answer.Answer = encodeTestimony(a.machine.Testify(note.Incarnations))
@@ -89,7 +89,7 @@ func (r *Replica) takeArbitersTestimony(m *wire.Arbitration) {
 	}
 	before := r.recovery.Durable().Own
 	if m.Purpose == wire.Arbitration_CONSULT {
-		question := recovery.Question{Nonce: m.Nonce, Incarnations: decodeNote(m.Note).Incarnations, Beside: m.Beside}
+		question := recovery.Question{Nonce: m.Nonce, Incarnations: decodeNote(m.Note).Incarnations, Beside: m.Pipelined}
 		r.recovery.OnTestimony(question, testimony, r.recoveryLog())
 	}
 	r.saveRecovery()
@@ -113,7 +113,7 @@ func (r *Replica) consultArbiter() {
 		return
 	}
 	if q, ask := r.recovery.Question(r.node != nil && r.node.leader != 0); ask {
-		question := &wire.Arbitration{Group: r.ID, Nonce: q.Nonce, Purpose: wire.Arbitration_CONSULT, Beside: q.Beside}
+		question := &wire.Arbitration{Group: r.ID, Nonce: q.Nonce, Purpose: wire.Arbitration_CONSULT, Pipelined: q.Beside}
 		question.Note = encodeNote(recovery.Note{Incarnations: q.Incarnations})
 		r.afterDurable(func() { r.host.sendArbitration(r.Arbiter, question) })
 	}

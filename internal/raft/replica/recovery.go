@@ -348,7 +348,7 @@ func encodeReport(report recovery.Report) *wire.Probe {
 		Answer: true, Purpose: wire.Probe_Purpose(report.Purpose), Nonce: report.Nonce,
 		Term: report.Log.Term, LastTerm: report.Log.Last.Term, LastIndex: report.Log.Last.Index,
 		CommittedTerm: report.Log.Committed.Term, CommittedIndex: report.Log.Committed.Index, CommonIndex: report.Log.Common,
-		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Vouches: report.Attests,
+		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Attests: report.Attests,
 		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives,
 		Incarnation: uint64(report.Own), YourIncarnation: uint64(report.Yours), ThirdIncarnation: uint64(report.Third),
 	}
@@ -363,7 +363,7 @@ func decodeReport(p *wire.Probe) recovery.Report {
 			Committed: recovery.Position{Index: p.CommittedIndex, Term: p.CommittedTerm},
 			Common:    p.CommonIndex,
 		},
-		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Attests: p.Vouches,
+		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Attests: p.Attests,
 		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives,
 		Own: recovery.Incarnation(p.Incarnation), Yours: recovery.Incarnation(p.YourIncarnation), Third: recovery.Incarnation(p.ThirdIncarnation),
 	}

@@ -353,8 +353,8 @@ type Caller struct {
 	TopInstance uint64 `protobuf:"fixed64,6,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
 	TopWait     uint64 `protobuf:"varint,7,opt,name=top_wait,json=topWait,proto3" json:"top_wait,omitempty"`
 	// The parent's family if the child belongs to it, and then the items around the call, as in Input.
-	Family uint64 `protobuf:"fixed64,9,opt,name=family,proto3" json:"family,omitempty"`
-	Path   []byte `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
+	CallTree uint64 `protobuf:"fixed64,9,opt,name=call_tree,json=callTree,proto3" json:"call_tree,omitempty"`
+	Path     []byte `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
 	// This call, or one above it, is spread.
 	InItem bool `protobuf:"varint,11,opt,name=in_item,json=inItem,proto3" json:"in_item,omitempty"`
 	// When the wait opened, or zero if that is not said. It tells the call from one with the same id whose loss was accepted.
@@ -442,9 +442,9 @@ func (x *Caller) GetTopWait() uint64 {
 	return 0
 }
 
-func (x *Caller) GetFamily() uint64 {
+func (x *Caller) GetCallTree() uint64 {
 	if x != nil {
-		return x.Family
+		return x.CallTree
 	}
 	return 0
 }
@@ -793,7 +793,7 @@ func (x *Throw) GetAboutCall() bool {
 }
 
 // What an instance remembers of a throw from below.
-type ThrowReceipt struct {
+type ThrowDedupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It did not catch the throw, and passed it to its own parent.
 	PassedOn bool `protobuf:"varint,1,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
@@ -806,20 +806,20 @@ type ThrowReceipt struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ThrowReceipt) Reset() {
-	*x = ThrowReceipt{}
+func (x *ThrowDedupRecord) Reset() {
+	*x = ThrowDedupRecord{}
 	mi := &file_millrace_record_v1_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ThrowReceipt) String() string {
+func (x *ThrowDedupRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ThrowReceipt) ProtoMessage() {}
+func (*ThrowDedupRecord) ProtoMessage() {}
 
-func (x *ThrowReceipt) ProtoReflect() protoreflect.Message {
+func (x *ThrowDedupRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -831,33 +831,33 @@ func (x *ThrowReceipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ThrowReceipt.ProtoReflect.Descriptor instead.
-func (*ThrowReceipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use ThrowDedupRecord.ProtoReflect.Descriptor instead.
+func (*ThrowDedupRecord) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_call_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ThrowReceipt) GetPassedOn() bool {
+func (x *ThrowDedupRecord) GetPassedOn() bool {
 	if x != nil {
 		return x.PassedOn
 	}
 	return false
 }
 
-func (x *ThrowReceipt) GetAfterLoss() uint64 {
+func (x *ThrowDedupRecord) GetAfterLoss() uint64 {
 	if x != nil {
 		return x.AfterLoss
 	}
 	return 0
 }
 
-func (x *ThrowReceipt) GetEscalation() bool {
+func (x *ThrowDedupRecord) GetEscalation() bool {
 	if x != nil {
 		return x.Escalation
 	}
 	return false
 }
 
-func (x *ThrowReceipt) GetCode() string {
+func (x *ThrowDedupRecord) GetCode() string {
 	if x != nil {
 		return x.Code
 	}
@@ -897,7 +897,7 @@ const file_millrace_record_v1_call_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"8\n" +
 	"\x06Decide\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\xb1\x02\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\xb6\x02\n" +
 	"\x06Caller\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
@@ -905,8 +905,8 @@ const file_millrace_record_v1_call_proto_rawDesc = "" +
 	"\x05depth\x18\x04 \x01(\rR\x05depth\x12!\n" +
 	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\x12!\n" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
-	"\btop_wait\x18\a \x01(\x04R\atopWait\x12\x16\n" +
-	"\x06family\x18\t \x01(\x06R\x06family\x12\x12\n" +
+	"\btop_wait\x18\a \x01(\x04R\atopWait\x12\x1b\n" +
+	"\tcall_tree\x18\t \x01(\x06R\bcallTree\x12\x12\n" +
 	"\x04path\x18\n" +
 	" \x01(\fR\x04path\x12\x17\n" +
 	"\ain_item\x18\v \x01(\bR\x06inItem\x12\x1b\n" +
@@ -945,8 +945,8 @@ const file_millrace_record_v1_call_proto_rawDesc = "" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x16\n" +
 	"\x06orphan\x18W \x01(\x06R\x06orphan\x12\x1d\n" +
 	"\n" +
-	"about_call\x18X \x01(\bR\taboutCall\"~\n" +
-	"\fThrowReceipt\x12\x1b\n" +
+	"about_call\x18X \x01(\bR\taboutCall\"\x82\x01\n" +
+	"\x10ThrowDedupRecord\x12\x1b\n" +
 	"\tpassed_on\x18\x01 \x01(\bR\bpassedOn\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18\x02 \x01(\x04R\tafterLoss\x12\x1e\n" +
@@ -970,17 +970,17 @@ func file_millrace_record_v1_call_proto_rawDescGZIP() []byte {
 var file_millrace_record_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_millrace_record_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_millrace_record_v1_call_proto_goTypes = []any{
-	(Binding_Type)(0),    // 0: millrace.record.v1.Binding.Type
-	(Binding_Kind)(0),    // 1: millrace.record.v1.Binding.Kind
-	(*Binding)(nil),      // 2: millrace.record.v1.Binding
-	(*Resolution)(nil),   // 3: millrace.record.v1.Resolution
-	(*Decide)(nil),       // 4: millrace.record.v1.Decide
-	(*Caller)(nil),       // 5: millrace.record.v1.Caller
-	(*Call)(nil),         // 6: millrace.record.v1.Call
-	(*ChildUpdate)(nil),  // 7: millrace.record.v1.ChildUpdate
-	(*Throw)(nil),        // 8: millrace.record.v1.Throw
-	(*ThrowReceipt)(nil), // 9: millrace.record.v1.ThrowReceipt
-	(*Model)(nil),        // 10: millrace.record.v1.Model
+	(Binding_Type)(0),        // 0: millrace.record.v1.Binding.Type
+	(Binding_Kind)(0),        // 1: millrace.record.v1.Binding.Kind
+	(*Binding)(nil),          // 2: millrace.record.v1.Binding
+	(*Resolution)(nil),       // 3: millrace.record.v1.Resolution
+	(*Decide)(nil),           // 4: millrace.record.v1.Decide
+	(*Caller)(nil),           // 5: millrace.record.v1.Caller
+	(*Call)(nil),             // 6: millrace.record.v1.Call
+	(*ChildUpdate)(nil),      // 7: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),            // 8: millrace.record.v1.Throw
+	(*ThrowDedupRecord)(nil), // 9: millrace.record.v1.ThrowDedupRecord
+	(*Model)(nil),            // 10: millrace.record.v1.Model
 }
 var file_millrace_record_v1_call_proto_depIdxs = []int32{
 	1,  // 0: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind

@@ -240,9 +240,9 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.Family != 0 {
+	if m.CallTree != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Family))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallTree))
 		i--
 		dAtA[i] = 0x49
 	}
@@ -594,7 +594,7 @@ func (m *Throw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ThrowReceipt) MarshalVT() (dAtA []byte, err error) {
+func (m *ThrowDedupRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -607,12 +607,12 @@ func (m *ThrowReceipt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ThrowReceipt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ThrowDedupRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ThrowReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ThrowDedupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -753,7 +753,7 @@ func (m *Caller) SizeVT() (n int) {
 	if m.TopWait != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopWait))
 	}
-	if m.Family != 0 {
+	if m.CallTree != 0 {
 		n += 9
 	}
 	l = len(m.Path)
@@ -885,7 +885,7 @@ func (m *Throw) SizeVT() (n int) {
 	return n
 }
 
-func (m *ThrowReceipt) SizeVT() (n int) {
+func (m *ThrowDedupRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1459,13 +1459,13 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Family", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTree", wireType)
 			}
-			m.Family = 0
+			m.CallTree = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Family = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CallTree = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 10:
 			if wireType != 2 {
@@ -2309,7 +2309,7 @@ func (m *Throw) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ThrowReceipt) UnmarshalVT(dAtA []byte) error {
+func (m *ThrowDedupRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2332,10 +2332,10 @@ func (m *ThrowReceipt) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ThrowReceipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: ThrowDedupRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ThrowReceipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ThrowDedupRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -26,8 +26,8 @@ const (
 
 // Settle takes the place of an envelope that is stored but not settled. Its reply waits for the receiver's hold.
 type Settle struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hold  uint64                 `protobuf:"fixed64,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ReplyBarrier uint64                 `protobuf:"fixed64,1,opt,name=reply_barrier,json=replyBarrier,proto3" json:"reply_barrier,omitempty"`
 	// That of the first envelope.
 	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -64,9 +64,9 @@ func (*Settle) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_cause_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Settle) GetHold() uint64 {
+func (x *Settle) GetReplyBarrier() uint64 {
 	if x != nil {
-		return x.Hold
+		return x.ReplyBarrier
 	}
 	return 0
 }
@@ -79,10 +79,10 @@ func (x *Settle) GetSerial() uint64 {
 }
 
 // Cause goes with an input, with its run, and with the waits and envelopes of that run.
-type Cause struct {
+type CausalContext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The holds that wait for it. There is more than one only for an offer of several messages.
-	Holds []uint64 `protobuf:"fixed64,1,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	Barriers []uint64 `protobuf:"fixed64,1,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
 	// How many thrown signals, buffered messages and calls to other families lie between a request and it.
 	Links uint32 `protobuf:"varint,2,opt,name=links,proto3" json:"links,omitempty"`
 	// The effective time, from which its waits count as open.
@@ -90,36 +90,36 @@ type Cause struct {
 	// A client may have gone on already, so the effective time is kept from shard to shard.
 	Late bool `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	// Its input has passed an unconfirmed wait. This is not passed on.
-	Hurried bool `protobuf:"varint,5,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	HasPreempted bool `protobuf:"varint,5,opt,name=has_preempted,json=hasPreempted,proto3" json:"has_preempted,omitempty"`
 	// How long after the effective time its input came to this shard, and Meta.serial then. These are not passed on either.
 	ArrivedAfter  int64  `protobuf:"zigzag64,6,opt,name=arrived_after,json=arrivedAfter,proto3" json:"arrived_after,omitempty"`
 	ArrivalSerial uint64 `protobuf:"varint,7,opt,name=arrival_serial,json=arrivalSerial,proto3" json:"arrival_serial,omitempty"`
 	// A Bloom filter of the names of the thrown signals that have led to it.
 	Thrown uint64 `protobuf:"fixed64,8,opt,name=thrown,proto3" json:"thrown,omitempty"`
 	// These three are a state.Past.
-	Messages []uint64      `protobuf:"fixed64,9,rep,packed,name=messages,proto3" json:"messages,omitempty"`
-	Signals  []*PastSignal `protobuf:"bytes,10,rep,name=signals,proto3" json:"signals,omitempty"`
-	Unlisted *PastSignal   `protobuf:"bytes,11,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Messages []uint64         `protobuf:"fixed64,9,rep,packed,name=messages,proto3" json:"messages,omitempty"`
+	Signals  []*HistorySignal `protobuf:"bytes,10,rep,name=signals,proto3" json:"signals,omitempty"`
+	Unlisted *HistorySignal   `protobuf:"bytes,11,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// How far arrival_serial is beyond the serial that orders the effective time within its millisecond.
 	SerialBefore  int64 `protobuf:"zigzag64,12,opt,name=serial_before,json=serialBefore,proto3" json:"serial_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Cause) Reset() {
-	*x = Cause{}
+func (x *CausalContext) Reset() {
+	*x = CausalContext{}
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Cause) String() string {
+func (x *CausalContext) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Cause) ProtoMessage() {}
+func (*CausalContext) ProtoMessage() {}
 
-func (x *Cause) ProtoReflect() protoreflect.Message {
+func (x *CausalContext) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -131,89 +131,89 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Cause.ProtoReflect.Descriptor instead.
-func (*Cause) Descriptor() ([]byte, []int) {
+// Deprecated: Use CausalContext.ProtoReflect.Descriptor instead.
+func (*CausalContext) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_cause_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Cause) GetHolds() []uint64 {
+func (x *CausalContext) GetBarriers() []uint64 {
 	if x != nil {
-		return x.Holds
+		return x.Barriers
 	}
 	return nil
 }
 
-func (x *Cause) GetLinks() uint32 {
+func (x *CausalContext) GetLinks() uint32 {
 	if x != nil {
 		return x.Links
 	}
 	return 0
 }
 
-func (x *Cause) GetFrom() int64 {
+func (x *CausalContext) GetFrom() int64 {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *Cause) GetLate() bool {
+func (x *CausalContext) GetLate() bool {
 	if x != nil {
 		return x.Late
 	}
 	return false
 }
 
-func (x *Cause) GetHurried() bool {
+func (x *CausalContext) GetHasPreempted() bool {
 	if x != nil {
-		return x.Hurried
+		return x.HasPreempted
 	}
 	return false
 }
 
-func (x *Cause) GetArrivedAfter() int64 {
+func (x *CausalContext) GetArrivedAfter() int64 {
 	if x != nil {
 		return x.ArrivedAfter
 	}
 	return 0
 }
 
-func (x *Cause) GetArrivalSerial() uint64 {
+func (x *CausalContext) GetArrivalSerial() uint64 {
 	if x != nil {
 		return x.ArrivalSerial
 	}
 	return 0
 }
 
-func (x *Cause) GetThrown() uint64 {
+func (x *CausalContext) GetThrown() uint64 {
 	if x != nil {
 		return x.Thrown
 	}
 	return 0
 }
 
-func (x *Cause) GetMessages() []uint64 {
+func (x *CausalContext) GetMessages() []uint64 {
 	if x != nil {
 		return x.Messages
 	}
 	return nil
 }
 
-func (x *Cause) GetSignals() []*PastSignal {
+func (x *CausalContext) GetSignals() []*HistorySignal {
 	if x != nil {
 		return x.Signals
 	}
 	return nil
 }
 
-func (x *Cause) GetUnlisted() *PastSignal {
+func (x *CausalContext) GetUnlisted() *HistorySignal {
 	if x != nil {
 		return x.Unlisted
 	}
 	return nil
 }
 
-func (x *Cause) GetSerialBefore() int64 {
+func (x *CausalContext) GetSerialBefore() int64 {
 	if x != nil {
 		return x.SerialBefore
 	}
@@ -221,7 +221,7 @@ func (x *Cause) GetSerialBefore() int64 {
 }
 
 // PastSignal is a signal that has led to a cause, with the time and Meta.serial at which the shard logged it.
-type PastSignal struct {
+type HistorySignal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	At     int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
@@ -232,20 +232,20 @@ type PastSignal struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PastSignal) Reset() {
-	*x = PastSignal{}
+func (x *HistorySignal) Reset() {
+	*x = HistorySignal{}
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PastSignal) String() string {
+func (x *HistorySignal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PastSignal) ProtoMessage() {}
+func (*HistorySignal) ProtoMessage() {}
 
-func (x *PastSignal) ProtoReflect() protoreflect.Message {
+func (x *HistorySignal) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -257,33 +257,33 @@ func (x *PastSignal) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PastSignal.ProtoReflect.Descriptor instead.
-func (*PastSignal) Descriptor() ([]byte, []int) {
+// Deprecated: Use HistorySignal.ProtoReflect.Descriptor instead.
+func (*HistorySignal) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_cause_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PastSignal) GetKey() uint64 {
+func (x *HistorySignal) GetKey() uint64 {
 	if x != nil {
 		return x.Key
 	}
 	return 0
 }
 
-func (x *PastSignal) GetAt() int64 {
+func (x *HistorySignal) GetAt() int64 {
 	if x != nil {
 		return x.At
 	}
 	return 0
 }
 
-func (x *PastSignal) GetSerial() uint64 {
+func (x *HistorySignal) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *PastSignal) GetElsewhereAt() int64 {
+func (x *HistorySignal) GetElsewhereAt() int64 {
 	if x != nil {
 		return x.ElsewhereAt
 	}
@@ -291,7 +291,7 @@ func (x *PastSignal) GetElsewhereAt() int64 {
 }
 
 // Hold counts what a reply waits for.
-type Hold struct {
+type ReplyBarrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts uint32                 `protobuf:"varint,1,opt,name=parts,proto3" json:"parts,omitempty"`
 	// The fingerprint of its request, while that is in a queue.
@@ -302,20 +302,20 @@ type Hold struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Hold) Reset() {
-	*x = Hold{}
+func (x *ReplyBarrier) Reset() {
+	*x = ReplyBarrier{}
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Hold) String() string {
+func (x *ReplyBarrier) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Hold) ProtoMessage() {}
+func (*ReplyBarrier) ProtoMessage() {}
 
-func (x *Hold) ProtoReflect() protoreflect.Message {
+func (x *ReplyBarrier) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -327,26 +327,26 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
-func (*Hold) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplyBarrier.ProtoReflect.Descriptor instead.
+func (*ReplyBarrier) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_cause_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Hold) GetParts() uint32 {
+func (x *ReplyBarrier) GetParts() uint32 {
 	if x != nil {
 		return x.Parts
 	}
 	return 0
 }
 
-func (x *Hold) GetQueued() uint64 {
+func (x *ReplyBarrier) GetQueued() uint64 {
 	if x != nil {
 		return x.Queued
 	}
 	return 0
 }
 
-func (x *Hold) GetFanout() uint64 {
+func (x *ReplyBarrier) GetFanout() uint64 {
 	if x != nil {
 		return x.Fanout
 	}
@@ -354,7 +354,7 @@ func (x *Hold) GetFanout() uint64 {
 }
 
 // Origins has a process.Origin for each token that is on a sequence flow, as an index.
-type Origins struct {
+type TokenContexts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Distinct      [][]byte               `protobuf:"bytes,1,rep,name=distinct,proto3" json:"distinct,omitempty"`
 	OfTokens      []uint32               `protobuf:"varint,2,rep,packed,name=of_tokens,json=ofTokens,proto3" json:"of_tokens,omitempty"`
@@ -362,20 +362,20 @@ type Origins struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Origins) Reset() {
-	*x = Origins{}
+func (x *TokenContexts) Reset() {
+	*x = TokenContexts{}
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Origins) String() string {
+func (x *TokenContexts) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Origins) ProtoMessage() {}
+func (*TokenContexts) ProtoMessage() {}
 
-func (x *Origins) ProtoReflect() protoreflect.Message {
+func (x *TokenContexts) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_cause_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -387,19 +387,19 @@ func (x *Origins) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Origins.ProtoReflect.Descriptor instead.
-func (*Origins) Descriptor() ([]byte, []int) {
+// Deprecated: Use TokenContexts.ProtoReflect.Descriptor instead.
+func (*TokenContexts) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_cause_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Origins) GetDistinct() [][]byte {
+func (x *TokenContexts) GetDistinct() [][]byte {
 	if x != nil {
 		return x.Distinct
 	}
 	return nil
 }
 
-func (x *Origins) GetOfTokens() []uint32 {
+func (x *TokenContexts) GetOfTokens() []uint32 {
 	if x != nil {
 		return x.OfTokens
 	}
@@ -410,35 +410,34 @@ var File_millrace_record_v1_cause_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_cause_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/cause.proto\x12\x12millrace.record.v1\"4\n" +
-	"\x06Settle\x12\x12\n" +
-	"\x04hold\x18\x01 \x01(\x06R\x04hold\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x90\x03\n" +
-	"\x05Cause\x12\x14\n" +
-	"\x05holds\x18\x01 \x03(\x06R\x05holds\x12\x14\n" +
+	"\x1emillrace/record/v1/cause.proto\x12\x12millrace.record.v1\"E\n" +
+	"\x06Settle\x12#\n" +
+	"\rreply_barrier\x18\x01 \x01(\x06R\freplyBarrier\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xaf\x03\n" +
+	"\rCausalContext\x12\x1a\n" +
+	"\bbarriers\x18\x01 \x03(\x06R\bbarriers\x12\x14\n" +
 	"\x05links\x18\x02 \x01(\rR\x05links\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x12\n" +
-	"\x04late\x18\x04 \x01(\bR\x04late\x12\x18\n" +
-	"\ahurried\x18\x05 \x01(\bR\ahurried\x12#\n" +
+	"\x04late\x18\x04 \x01(\bR\x04late\x12#\n" +
+	"\rhas_preempted\x18\x05 \x01(\bR\fhasPreempted\x12#\n" +
 	"\rarrived_after\x18\x06 \x01(\x12R\farrivedAfter\x12%\n" +
 	"\x0earrival_serial\x18\a \x01(\x04R\rarrivalSerial\x12\x16\n" +
 	"\x06thrown\x18\b \x01(\x06R\x06thrown\x12\x1a\n" +
-	"\bmessages\x18\t \x03(\x06R\bmessages\x128\n" +
+	"\bmessages\x18\t \x03(\x06R\bmessages\x12;\n" +
 	"\asignals\x18\n" +
-	" \x03(\v2\x1e.millrace.record.v1.PastSignalR\asignals\x12:\n" +
-	"\bunlisted\x18\v \x01(\v2\x1e.millrace.record.v1.PastSignalR\bunlisted\x12#\n" +
-	"\rserial_before\x18\f \x01(\x12R\fserialBefore\"i\n" +
-	"\n" +
-	"PastSignal\x12\x10\n" +
+	" \x03(\v2!.millrace.record.v1.HistorySignalR\asignals\x12=\n" +
+	"\bunlisted\x18\v \x01(\v2!.millrace.record.v1.HistorySignalR\bunlisted\x12#\n" +
+	"\rserial_before\x18\f \x01(\x12R\fserialBefore\"l\n" +
+	"\rHistorySignal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12!\n" +
-	"\felsewhere_at\x18\x04 \x01(\x03R\velsewhereAt\"L\n" +
-	"\x04Hold\x12\x14\n" +
+	"\felsewhere_at\x18\x04 \x01(\x03R\velsewhereAt\"T\n" +
+	"\fReplyBarrier\x12\x14\n" +
 	"\x05parts\x18\x01 \x01(\rR\x05parts\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x06R\x06queued\x12\x16\n" +
-	"\x06fanout\x18\x03 \x01(\x04R\x06fanout\"B\n" +
-	"\aOrigins\x12\x1a\n" +
+	"\x06fanout\x18\x03 \x01(\x04R\x06fanout\"H\n" +
+	"\rTokenContexts\x12\x1a\n" +
 	"\bdistinct\x18\x01 \x03(\fR\bdistinct\x12\x1b\n" +
 	"\tof_tokens\x18\x02 \x03(\rR\bofTokensB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
@@ -456,15 +455,15 @@ func file_millrace_record_v1_cause_proto_rawDescGZIP() []byte {
 
 var file_millrace_record_v1_cause_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_millrace_record_v1_cause_proto_goTypes = []any{
-	(*Settle)(nil),     // 0: millrace.record.v1.Settle
-	(*Cause)(nil),      // 1: millrace.record.v1.Cause
-	(*PastSignal)(nil), // 2: millrace.record.v1.PastSignal
-	(*Hold)(nil),       // 3: millrace.record.v1.Hold
-	(*Origins)(nil),    // 4: millrace.record.v1.Origins
+	(*Settle)(nil),        // 0: millrace.record.v1.Settle
+	(*CausalContext)(nil), // 1: millrace.record.v1.CausalContext
+	(*HistorySignal)(nil), // 2: millrace.record.v1.HistorySignal
+	(*ReplyBarrier)(nil),  // 3: millrace.record.v1.ReplyBarrier
+	(*TokenContexts)(nil), // 4: millrace.record.v1.TokenContexts
 }
 var file_millrace_record_v1_cause_proto_depIdxs = []int32{
-	2, // 0: millrace.record.v1.Cause.signals:type_name -> millrace.record.v1.PastSignal
-	2, // 1: millrace.record.v1.Cause.unlisted:type_name -> millrace.record.v1.PastSignal
+	2, // 0: millrace.record.v1.CausalContext.signals:type_name -> millrace.record.v1.HistorySignal
+	2, // 1: millrace.record.v1.CausalContext.unlisted:type_name -> millrace.record.v1.HistorySignal
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

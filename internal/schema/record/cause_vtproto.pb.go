@@ -54,16 +54,16 @@ func (m *Settle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Hold != 0 {
+	if m.ReplyBarrier != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hold))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplyBarrier))
 		i--
 		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *Cause) MarshalVT() (dAtA []byte, err error) {
+func (m *CausalContext) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -76,12 +76,12 @@ func (m *Cause) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Cause) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CausalContext) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Cause) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CausalContext) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -145,9 +145,9 @@ func (m *Cause) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Hurried {
+	if m.HasPreempted {
 		i--
-		if m.Hurried {
+		if m.HasPreempted {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -175,19 +175,19 @@ func (m *Cause) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Holds) > 0 {
-		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.Barriers) > 0 {
+		for iNdEx := len(m.Barriers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Holds[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Barriers[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holds)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Barriers)*8))
 		i--
 		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *PastSignal) MarshalVT() (dAtA []byte, err error) {
+func (m *HistorySignal) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -200,12 +200,12 @@ func (m *PastSignal) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *PastSignal) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HistorySignal) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PastSignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HistorySignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -241,7 +241,7 @@ func (m *PastSignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Hold) MarshalVT() (dAtA []byte, err error) {
+func (m *ReplyBarrier) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -254,12 +254,12 @@ func (m *Hold) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Hold) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplyBarrier) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplyBarrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -290,7 +290,7 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Origins) MarshalVT() (dAtA []byte, err error) {
+func (m *TokenContexts) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -303,12 +303,12 @@ func (m *Origins) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Origins) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TokenContexts) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Origins) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TokenContexts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -358,7 +358,7 @@ func (m *Settle) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Hold != 0 {
+	if m.ReplyBarrier != 0 {
 		n += 9
 	}
 	if m.Serial != 0 {
@@ -368,14 +368,14 @@ func (m *Settle) SizeVT() (n int) {
 	return n
 }
 
-func (m *Cause) SizeVT() (n int) {
+func (m *CausalContext) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Holds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Holds)*8)) + len(m.Holds)*8
+	if len(m.Barriers) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Barriers)*8)) + len(m.Barriers)*8
 	}
 	if m.Links != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Links))
@@ -386,7 +386,7 @@ func (m *Cause) SizeVT() (n int) {
 	if m.Late {
 		n += 2
 	}
-	if m.Hurried {
+	if m.HasPreempted {
 		n += 2
 	}
 	if m.ArrivedAfter != 0 {
@@ -418,7 +418,7 @@ func (m *Cause) SizeVT() (n int) {
 	return n
 }
 
-func (m *PastSignal) SizeVT() (n int) {
+func (m *HistorySignal) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -440,7 +440,7 @@ func (m *PastSignal) SizeVT() (n int) {
 	return n
 }
 
-func (m *Hold) SizeVT() (n int) {
+func (m *ReplyBarrier) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -459,7 +459,7 @@ func (m *Hold) SizeVT() (n int) {
 	return n
 }
 
-func (m *Origins) SizeVT() (n int) {
+func (m *TokenContexts) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -513,13 +513,13 @@ func (m *Settle) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyBarrier", wireType)
 			}
-			m.Hold = 0
+			m.ReplyBarrier = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hold = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ReplyBarrier = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -562,7 +562,7 @@ func (m *Settle) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Cause) UnmarshalVT(dAtA []byte) error {
+func (m *CausalContext) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -585,10 +585,10 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Cause: wiretype end group for non-group")
+			return fmt.Errorf("proto: CausalContext: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Cause: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CausalContext: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -599,7 +599,7 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.Holds = append(m.Holds, v)
+				m.Barriers = append(m.Barriers, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -628,8 +628,8 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Holds) == 0 {
-					m.Holds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.Barriers) == 0 {
+					m.Barriers = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -638,10 +638,10 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.Holds = append(m.Holds, v)
+					m.Barriers = append(m.Barriers, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Barriers", wireType)
 			}
 		case 2:
 			if wireType != 0 {
@@ -703,7 +703,7 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 			m.Late = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hurried", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPreempted", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -720,7 +720,7 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Hurried = bool(v != 0)
+			m.HasPreempted = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedAfter", wireType)
@@ -852,7 +852,7 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Signals = append(m.Signals, &PastSignal{})
+			m.Signals = append(m.Signals, &HistorySignal{})
 			if err := m.Signals[len(m.Signals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -887,7 +887,7 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Unlisted == nil {
-				m.Unlisted = &PastSignal{}
+				m.Unlisted = &HistorySignal{}
 			}
 			if err := m.Unlisted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -936,7 +936,7 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PastSignal) UnmarshalVT(dAtA []byte) error {
+func (m *HistorySignal) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -959,10 +959,10 @@ func (m *PastSignal) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PastSignal: wiretype end group for non-group")
+			return fmt.Errorf("proto: HistorySignal: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PastSignal: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HistorySignal: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1054,7 +1054,7 @@ func (m *PastSignal) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Hold) UnmarshalVT(dAtA []byte) error {
+func (m *ReplyBarrier) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1077,10 +1077,10 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Hold: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReplyBarrier: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Hold: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReplyBarrier: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1153,7 +1153,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Origins) UnmarshalVT(dAtA []byte) error {
+func (m *TokenContexts) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1176,10 +1176,10 @@ func (m *Origins) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Origins: wiretype end group for non-group")
+			return fmt.Errorf("proto: TokenContexts: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Origins: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TokenContexts: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -13,15 +13,15 @@ import (
 
 func sampleCommands() []*Command {
 	wait := &Envelope{Serial: 1, Wait: &SubscriptionUpdate{Subscription: &Subscription{Wait: 2}, Closed: true}}
-	offer := &Envelope{Serial: 2, Offer: &Offer{Subscription: &Subscription{Instance: 3}}, Cause: &Cause{Links: 4}}
+	attempt := &Envelope{Serial: 2, DeliveryAttempt: &DeliveryAttempt{Subscription: &Subscription{Instance: 3}}, Causal: &CausalContext{Links: 4}}
 	return []*Command{
 		{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{Variables: []byte(`{"a":1}`)}}}, Slot: 1},
 		{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{}}}},
 		{Request: &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Variables: []byte(`{"long":true}`), TimeToLive: 5}}}},
 		{Request: &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: 6, Variables: []byte(`{"b":2}`)}}}},
 		{Envelope: wait},
-		{Envelope: offer, Parsed: 7},
-		{Bundle: []*Envelope{wait, offer, wait}, Parsed: 7},
+		{Envelope: attempt, Parsed: 7},
+		{Bundle: []*Envelope{wait, attempt, wait}, Parsed: 7},
 		{Confirmations: []*Confirmation{{Serial: 9, Plain: true}, {Serial: 10}}},
 	}
 }
@@ -38,8 +38,8 @@ func TestACommandHasNothingOfTheOnesBeforeIt(t *testing.T) {
 	commands := append(sampleCommands(),
 		&Command{Request: &api.Request{RequestId: "r", Op: &api.Request_Start{Start: &api.Start{Variables: bytes.Repeat([]byte("x"), 2*smallVariables)}}}},
 		&Command{Request: &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: 1}}}},
-		&Command{Envelope: &Envelope{Settle: &Settle{Hold: 1}}, Definitions: []uint64{1}},
-		&Command{Confirmations: []*Confirmation{{OutboxKey: []byte("key"), Holds: []uint64{1, 2}, Receipt: &Receipt{Rest: 1}}}},
+		&Command{Envelope: &Envelope{Settle: &Settle{ReplyBarrier: 1}}, Definitions: []uint64{1}},
+		&Command{Confirmations: []*Confirmation{{OutboxKey: []byte("key"), Barriers: []uint64{1, 2}, Ack: &Ack{Rest: 1}}}},
 		&Command{Work: &Work{Timers: 1}})
 	var d CommandDecoder
 	random := rand.New(rand.NewPCG(1, 1))
@@ -71,16 +71,16 @@ func TestVariablesThatAreKeptStayAsTheyWere(t *testing.T) {
 
 func TestAMailboxIsDecodedIntoScratchMemory(t *testing.T) {
 	var s Scratch
-	for _, want := range []*Mailbox{
-		{Last: 2, Newest: &BufferedMessage{Message: 1}, Consumers: []*Consumer{{First: &Subscription{Wait: 1}, OfferedTo: &Subscription{Wait: 2}}, {Cursor: 1}}, StartsDue: true},
+	for _, want := range []*CorrelationBuffer{
+		{Last: 2, Newest: &BufferedMessage{Message: 1}, Consumers: []*Consumer{{First: &Subscription{Wait: 1}, AttemptTo: &Subscription{Wait: 2}}, {Cursor: 1}}, StartsDue: true},
 		{Consumers: []*Consumer{{Queued: 1}}},
 	} {
 		encoded, _ := want.MarshalVT()
-		got := new(Mailbox)
+		got := new(CorrelationBuffer)
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			s.Turn++
-			*got = Mailbox{Consumers: got.Consumers[:0]}
-			_ = s.DecodeMailbox(encoded, got)
+			*got = CorrelationBuffer{Consumers: got.Consumers[:0]}
+			_ = s.DecodeBuffer(encoded, got)
 		}))
 		require.True(t, proto.Equal(want, got), "%v became %v", want, got)
 	}
@@ -99,9 +99,9 @@ func TestEncodingsOneAfterTheOtherAreMergedAsUsual(t *testing.T) {
 			require.True(t, proto.Equal(want, got), "%v became %v", want, got)
 		}
 	}
-	encoded, _ := (&Mailbox{Newest: &BufferedMessage{Message: 1}}).MarshalVT()
-	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, &Mailbox{Newest: &BufferedMessage{SegmentLife: 2}})
-	var got Mailbox
-	require.NoError(t, new(Scratch).DecodeMailbox(encoded, &got))
+	encoded, _ := (&CorrelationBuffer{Newest: &BufferedMessage{Message: 1}}).MarshalVT()
+	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, &CorrelationBuffer{Newest: &BufferedMessage{SegmentLife: 2}})
+	var got CorrelationBuffer
+	require.NoError(t, new(Scratch).DecodeBuffer(encoded, &got))
 	require.True(t, proto.Equal(&BufferedMessage{Message: 1, SegmentLife: 2}, got.Newest), "%v", got.Newest)
 }

@@ -26,15 +26,15 @@ const (
 )
 
 // Family is the row of a family that has a run, a queue or an unconfirmed wait.
-type Family struct {
+type CallTree struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its run has left writes to be judged at its end; see shard/families/condition_spans.go.
 	Unjudged bool `protobuf:"varint,60,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	// If its run is late only because it has thrown signals, a set of their names.
 	LateFor uint64 `protobuf:"fixed64,61,opt,name=late_for,json=lateFor,proto3" json:"late_for,omitempty"`
 	// The cause of the unfinished run, and its work so far.
-	Run  *Cause `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Work int64  `protobuf:"varint,2,opt,name=work,proto3" json:"work,omitempty"`
+	Run  *CausalContext `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Work int64          `protobuf:"varint,2,opt,name=work,proto3" json:"work,omitempty"`
 	// The work of all runs since the queue was last without an impatient input.
 	WorkAhead int64 `protobuf:"varint,3,opt,name=work_ahead,json=workAhead,proto3" json:"work_ahead,omitempty"`
 	// The members with work of their own left in the run.
@@ -43,9 +43,9 @@ type Family struct {
 	Turn        uint64 `protobuf:"varint,5,opt,name=turn,proto3" json:"turn,omitempty"`
 	StoredTasks uint32 `protobuf:"varint,6,opt,name=stored_tasks,json=storedTasks,proto3" json:"stored_tasks,omitempty"`
 	// The inputs in each lane of the queue, and the size of them all.
-	Patient     uint32 `protobuf:"varint,7,opt,name=patient,proto3" json:"patient,omitempty"`
-	Impatient   uint32 `protobuf:"varint,8,opt,name=impatient,proto3" json:"impatient,omitempty"`
-	Offers      uint32 `protobuf:"varint,9,opt,name=offers,proto3" json:"offers,omitempty"`
+	Ordinary    uint32 `protobuf:"varint,7,opt,name=ordinary,proto3" json:"ordinary,omitempty"`
+	Preempting  uint32 `protobuf:"varint,8,opt,name=preempting,proto3" json:"preempting,omitempty"`
+	Attempts    uint32 `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Aside       uint32 `protobuf:"varint,10,opt,name=aside,proto3" json:"aside,omitempty"`
 	QueuedBytes int64  `protobuf:"varint,11,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
 	// The members whose acknowledged inputs are to be taken.
@@ -59,8 +59,8 @@ type Family struct {
 	// The key of the row that wakes it, in the table of timers.
 	Alarm []byte `protobuf:"bytes,15,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The latest span in which there was always an impatient input to take: when it began, and when the last was taken.
-	ImpatientSince int64 `protobuf:"varint,20,opt,name=impatient_since,json=impatientSince,proto3" json:"impatient_since,omitempty"`
-	ImpatientUntil int64 `protobuf:"varint,21,opt,name=impatient_until,json=impatientUntil,proto3" json:"impatient_until,omitempty"`
+	PreemptingSince int64 `protobuf:"varint,20,opt,name=preempting_since,json=preemptingSince,proto3" json:"preempting_since,omitempty"`
+	PreemptingUntil int64 `protobuf:"varint,21,opt,name=preempting_until,json=preemptingUntil,proto3" json:"preempting_until,omitempty"`
 	// For how long its runs have been seen to stall within that span, and when they last were.
 	Stalled   int64 `protobuf:"varint,22,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	StalledAt int64 `protobuf:"varint,23,opt,name=stalled_at,json=stalledAt,proto3" json:"stalled_at,omitempty"`
@@ -83,20 +83,20 @@ type Family struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Family) Reset() {
-	*x = Family{}
+func (x *CallTree) Reset() {
+	*x = CallTree{}
 	mi := &file_millrace_record_v1_family_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Family) String() string {
+func (x *CallTree) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Family) ProtoMessage() {}
+func (*CallTree) ProtoMessage() {}
 
-func (x *Family) ProtoReflect() protoreflect.Message {
+func (x *CallTree) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_family_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -108,222 +108,222 @@ func (x *Family) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Family.ProtoReflect.Descriptor instead.
-func (*Family) Descriptor() ([]byte, []int) {
+// Deprecated: Use CallTree.ProtoReflect.Descriptor instead.
+func (*CallTree) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Family) GetUnjudged() bool {
+func (x *CallTree) GetUnjudged() bool {
 	if x != nil {
 		return x.Unjudged
 	}
 	return false
 }
 
-func (x *Family) GetLateFor() uint64 {
+func (x *CallTree) GetLateFor() uint64 {
 	if x != nil {
 		return x.LateFor
 	}
 	return 0
 }
 
-func (x *Family) GetRun() *Cause {
+func (x *CallTree) GetRun() *CausalContext {
 	if x != nil {
 		return x.Run
 	}
 	return nil
 }
 
-func (x *Family) GetWork() int64 {
+func (x *CallTree) GetWork() int64 {
 	if x != nil {
 		return x.Work
 	}
 	return 0
 }
 
-func (x *Family) GetWorkAhead() int64 {
+func (x *CallTree) GetWorkAhead() int64 {
 	if x != nil {
 		return x.WorkAhead
 	}
 	return 0
 }
 
-func (x *Family) GetPaused() []uint64 {
+func (x *CallTree) GetPaused() []uint64 {
 	if x != nil {
 		return x.Paused
 	}
 	return nil
 }
 
-func (x *Family) GetTurn() uint64 {
+func (x *CallTree) GetTurn() uint64 {
 	if x != nil {
 		return x.Turn
 	}
 	return 0
 }
 
-func (x *Family) GetStoredTasks() uint32 {
+func (x *CallTree) GetStoredTasks() uint32 {
 	if x != nil {
 		return x.StoredTasks
 	}
 	return 0
 }
 
-func (x *Family) GetPatient() uint32 {
+func (x *CallTree) GetOrdinary() uint32 {
 	if x != nil {
-		return x.Patient
+		return x.Ordinary
 	}
 	return 0
 }
 
-func (x *Family) GetImpatient() uint32 {
+func (x *CallTree) GetPreempting() uint32 {
 	if x != nil {
-		return x.Impatient
+		return x.Preempting
 	}
 	return 0
 }
 
-func (x *Family) GetOffers() uint32 {
+func (x *CallTree) GetAttempts() uint32 {
 	if x != nil {
-		return x.Offers
+		return x.Attempts
 	}
 	return 0
 }
 
-func (x *Family) GetAside() uint32 {
+func (x *CallTree) GetAside() uint32 {
 	if x != nil {
 		return x.Aside
 	}
 	return 0
 }
 
-func (x *Family) GetQueuedBytes() int64 {
+func (x *CallTree) GetQueuedBytes() int64 {
 	if x != nil {
 		return x.QueuedBytes
 	}
 	return 0
 }
 
-func (x *Family) GetBacklogs() []*OpenBacklog {
+func (x *CallTree) GetBacklogs() []*OpenBacklog {
 	if x != nil {
 		return x.Backlogs
 	}
 	return nil
 }
 
-func (x *Family) GetUnconfirmed() uint32 {
+func (x *CallTree) GetUnconfirmed() uint32 {
 	if x != nil {
 		return x.Unconfirmed
 	}
 	return 0
 }
 
-func (x *Family) GetOnlyWaitKey() []byte {
+func (x *CallTree) GetOnlyWaitKey() []byte {
 	if x != nil {
 		return x.OnlyWaitKey
 	}
 	return nil
 }
 
-func (x *Family) GetOnlyWait() []byte {
+func (x *CallTree) GetOnlyWait() []byte {
 	if x != nil {
 		return x.OnlyWait
 	}
 	return nil
 }
 
-func (x *Family) GetDefinition() uint64 {
+func (x *CallTree) GetDefinition() uint64 {
 	if x != nil {
 		return x.Definition
 	}
 	return 0
 }
 
-func (x *Family) GetAlarm() []byte {
+func (x *CallTree) GetAlarm() []byte {
 	if x != nil {
 		return x.Alarm
 	}
 	return nil
 }
 
-func (x *Family) GetImpatientSince() int64 {
+func (x *CallTree) GetPreemptingSince() int64 {
 	if x != nil {
-		return x.ImpatientSince
+		return x.PreemptingSince
 	}
 	return 0
 }
 
-func (x *Family) GetImpatientUntil() int64 {
+func (x *CallTree) GetPreemptingUntil() int64 {
 	if x != nil {
-		return x.ImpatientUntil
+		return x.PreemptingUntil
 	}
 	return 0
 }
 
-func (x *Family) GetStalled() int64 {
+func (x *CallTree) GetStalled() int64 {
 	if x != nil {
 		return x.Stalled
 	}
 	return 0
 }
 
-func (x *Family) GetStalledAt() int64 {
+func (x *CallTree) GetStalledAt() int64 {
 	if x != nil {
 		return x.StalledAt
 	}
 	return 0
 }
 
-func (x *Family) GetSilenceSeenAt() int64 {
+func (x *CallTree) GetSilenceSeenAt() int64 {
 	if x != nil {
 		return x.SilenceSeenAt
 	}
 	return 0
 }
 
-func (x *Family) GetSilencePassed() int64 {
+func (x *CallTree) GetSilencePassed() int64 {
 	if x != nil {
 		return x.SilencePassed
 	}
 	return 0
 }
 
-func (x *Family) GetSilences() uint32 {
+func (x *CallTree) GetSilences() uint32 {
 	if x != nil {
 		return x.Silences
 	}
 	return 0
 }
 
-func (x *Family) GetSilentSlot() uint32 {
+func (x *CallTree) GetSilentSlot() uint32 {
 	if x != nil {
 		return x.SilentSlot
 	}
 	return 0
 }
 
-func (x *Family) GetResumedAt() int64 {
+func (x *CallTree) GetResumedAt() int64 {
 	if x != nil {
 		return x.ResumedAt
 	}
 	return 0
 }
 
-func (x *Family) GetRunBlock() uint64 {
+func (x *CallTree) GetRunBlock() uint64 {
 	if x != nil {
 		return x.RunBlock
 	}
 	return 0
 }
 
-func (x *Family) GetUpgrading() []uint64 {
+func (x *CallTree) GetUpgrading() []uint64 {
 	if x != nil {
 		return x.Upgrading
 	}
 	return nil
 }
 
-func (x *Family) GetTimersAhead() uint32 {
+func (x *CallTree) GetTimersAhead() uint32 {
 	if x != nil {
 		return x.TimersAhead
 	}
@@ -334,7 +334,7 @@ func (x *Family) GetTimersAhead() uint32 {
 type OpenBacklog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
-	Holds         []uint64               `protobuf:"fixed64,2,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	Barriers      []uint64               `protobuf:"fixed64,2,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,9 +376,9 @@ func (x *OpenBacklog) GetInstance() uint64 {
 	return 0
 }
 
-func (x *OpenBacklog) GetHolds() []uint64 {
+func (x *OpenBacklog) GetBarriers() []uint64 {
 	if x != nil {
-		return x.Holds
+		return x.Barriers
 	}
 	return nil
 }
@@ -389,8 +389,8 @@ type Backlog struct {
 	// The size of its inputs.
 	Bytes int64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Only before a thaw: the cause of the run that the suspension interrupted, if any, and what that run had cost.
-	Run           *Cause `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	Work          int64  `protobuf:"varint,9,opt,name=work,proto3" json:"work,omitempty"`
+	Run           *CausalContext `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Work          int64          `protobuf:"varint,9,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,7 +432,7 @@ func (x *Backlog) GetBytes() int64 {
 	return 0
 }
 
-func (x *Backlog) GetRun() *Cause {
+func (x *Backlog) GetRun() *CausalContext {
 	if x != nil {
 		return x.Run
 	}
@@ -455,10 +455,10 @@ type Input struct {
 	Request  *Command  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Envelope *Envelope `protobuf:"bytes,3,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	// The id of a timer's wait.
-	Timer  uint64       `protobuf:"varint,4,opt,name=timer,proto3" json:"timer,omitempty"`
-	Signal *SignalInput `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	Batch  *BatchTurn   `protobuf:"bytes,6,opt,name=batch,proto3" json:"batch,omitempty"`
-	Cause  *Cause       `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	Timer  uint64         `protobuf:"varint,4,opt,name=timer,proto3" json:"timer,omitempty"`
+	Signal *SignalInput   `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	Batch  *BatchTurn     `protobuf:"bytes,6,opt,name=batch,proto3" json:"batch,omitempty"`
+	Causal *CausalContext `protobuf:"bytes,7,opt,name=causal,proto3" json:"causal,omitempty"`
 	// Its place in the queue: its time, and a serial that breaks ties.
 	At     int64  `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
 	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -475,7 +475,7 @@ type Input struct {
 	// How long before its time a timer was due, if it was set late.
 	Overdue int64 `protobuf:"varint,30,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// A task's process.Origin.
-	Origin []byte `protobuf:"bytes,35,opt,name=origin,proto3" json:"origin,omitempty"`
+	TokenContext []byte `protobuf:"bytes,35,opt,name=token_context,json=tokenContext,proto3" json:"token_context,omitempty"`
 	// A task: the id of a wait that has opened too late; see shard/families/missed.go.
 	OpenedLate uint64 `protobuf:"varint,34,opt,name=opened_late,json=openedLate,proto3" json:"opened_late,omitempty"`
 	// The incident of a look-up that has made way for a timer, and is to be tried again.
@@ -573,9 +573,9 @@ func (x *Input) GetBatch() *BatchTurn {
 	return nil
 }
 
-func (x *Input) GetCause() *Cause {
+func (x *Input) GetCausal() *CausalContext {
 	if x != nil {
-		return x.Cause
+		return x.Causal
 	}
 	return nil
 }
@@ -636,9 +636,9 @@ func (x *Input) GetOverdue() int64 {
 	return 0
 }
 
-func (x *Input) GetOrigin() []byte {
+func (x *Input) GetTokenContext() []byte {
 	if x != nil {
-		return x.Origin
+		return x.TokenContext
 	}
 	return nil
 }
@@ -875,7 +875,7 @@ func (x *ConditionSpans) GetEnded() []*ConditionSpan {
 type ConditionSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         []byte                 `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
-	Until         *InputPlace            `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	Until         *InputPosition         `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,7 +917,7 @@ func (x *ConditionSpan) GetSince() []byte {
 	return nil
 }
 
-func (x *ConditionSpan) GetUntil() *InputPlace {
+func (x *ConditionSpan) GetUntil() *InputPosition {
 	if x != nil {
 		return x.Until
 	}
@@ -1084,7 +1084,7 @@ func (x *Refold) GetTimesOfArrivals() []int64 {
 }
 
 // InputPlace has the fields by which an Input is ordered.
-type InputPlace struct {
+type InputPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1093,20 +1093,20 @@ type InputPlace struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InputPlace) Reset() {
-	*x = InputPlace{}
+func (x *InputPosition) Reset() {
+	*x = InputPosition{}
 	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InputPlace) String() string {
+func (x *InputPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InputPlace) ProtoMessage() {}
+func (*InputPosition) ProtoMessage() {}
 
-func (x *InputPlace) ProtoReflect() protoreflect.Message {
+func (x *InputPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_family_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1118,26 +1118,26 @@ func (x *InputPlace) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InputPlace.ProtoReflect.Descriptor instead.
-func (*InputPlace) Descriptor() ([]byte, []int) {
+// Deprecated: Use InputPosition.ProtoReflect.Descriptor instead.
+func (*InputPosition) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_family_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *InputPlace) GetAt() int64 {
+func (x *InputPosition) GetAt() int64 {
 	if x != nil {
 		return x.At
 	}
 	return 0
 }
 
-func (x *InputPlace) GetSerial() uint64 {
+func (x *InputPosition) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *InputPlace) GetBlock() uint64 {
+func (x *InputPosition) GetBlock() uint64 {
 	if x != nil {
 		return x.Block
 	}
@@ -1148,20 +1148,22 @@ var File_millrace_record_v1_family_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xf3\a\n" +
-	"\x06Family\x12\x1a\n" +
+	"\x1fmillrace/record/v1/family.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/batch.proto\x1a\x1emillrace/record/v1/cause.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\x89\b\n" +
+	"\bCallTree\x12\x1a\n" +
 	"\bunjudged\x18< \x01(\bR\bunjudged\x12\x19\n" +
-	"\blate_for\x18= \x01(\x06R\alateFor\x12+\n" +
-	"\x03run\x18\x01 \x01(\v2\x19.millrace.record.v1.CauseR\x03run\x12\x12\n" +
+	"\blate_for\x18= \x01(\x06R\alateFor\x123\n" +
+	"\x03run\x18\x01 \x01(\v2!.millrace.record.v1.CausalContextR\x03run\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x03R\x04work\x12\x1d\n" +
 	"\n" +
 	"work_ahead\x18\x03 \x01(\x03R\tworkAhead\x12\x16\n" +
 	"\x06paused\x18\x04 \x03(\x06R\x06paused\x12\x12\n" +
 	"\x04turn\x18\x05 \x01(\x04R\x04turn\x12!\n" +
-	"\fstored_tasks\x18\x06 \x01(\rR\vstoredTasks\x12\x18\n" +
-	"\apatient\x18\a \x01(\rR\apatient\x12\x1c\n" +
-	"\timpatient\x18\b \x01(\rR\timpatient\x12\x16\n" +
-	"\x06offers\x18\t \x01(\rR\x06offers\x12\x14\n" +
+	"\fstored_tasks\x18\x06 \x01(\rR\vstoredTasks\x12\x1a\n" +
+	"\bordinary\x18\a \x01(\rR\bordinary\x12\x1e\n" +
+	"\n" +
+	"preempting\x18\b \x01(\rR\n" +
+	"preempting\x12\x1a\n" +
+	"\battempts\x18\t \x01(\rR\battempts\x12\x14\n" +
 	"\x05aside\x18\n" +
 	" \x01(\rR\x05aside\x12!\n" +
 	"\fqueued_bytes\x18\v \x01(\x03R\vqueuedBytes\x12;\n" +
@@ -1172,9 +1174,9 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x0e \x01(\x04R\n" +
 	"definition\x12\x14\n" +
-	"\x05alarm\x18\x0f \x01(\fR\x05alarm\x12'\n" +
-	"\x0fimpatient_since\x18\x14 \x01(\x03R\x0eimpatientSince\x12'\n" +
-	"\x0fimpatient_until\x18\x15 \x01(\x03R\x0eimpatientUntil\x12\x18\n" +
+	"\x05alarm\x18\x0f \x01(\fR\x05alarm\x12)\n" +
+	"\x10preempting_since\x18\x14 \x01(\x03R\x0fpreemptingSince\x12)\n" +
+	"\x10preempting_until\x18\x15 \x01(\x03R\x0fpreemptingUntil\x12\x18\n" +
 	"\astalled\x18\x16 \x01(\x03R\astalled\x12\x1d\n" +
 	"\n" +
 	"stalled_at\x18\x17 \x01(\x03R\tstalledAt\x12&\n" +
@@ -1187,23 +1189,23 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"resumed_at\x18\x1d \x01(\x03R\tresumedAt\x12\x1b\n" +
 	"\trun_block\x18( \x01(\x04R\brunBlock\x12\x1c\n" +
 	"\tupgrading\x18> \x03(\x06R\tupgrading\x12!\n" +
-	"\ftimers_ahead\x18? \x01(\rR\vtimersAheadJ\x04\b\x18\x10\x19J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"?\n" +
+	"\ftimers_ahead\x18? \x01(\rR\vtimersAheadJ\x04\b\x18\x10\x19J\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"E\n" +
 	"\vOpenBacklog\x12\x1a\n" +
-	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05holds\x18\x02 \x03(\x06R\x05holds\"f\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x1a\n" +
+	"\bbarriers\x18\x02 \x03(\x06R\bbarriers\"n\n" +
 	"\aBacklog\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12+\n" +
-	"\x03run\x18\x02 \x01(\v2\x19.millrace.record.v1.CauseR\x03run\x12\x12\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x123\n" +
+	"\x03run\x18\x02 \x01(\v2!.millrace.record.v1.CausalContextR\x03run\x12\x12\n" +
 	"\x04work\x18\t \x01(\x03R\x04workJ\x04\b\n" +
-	"\x10\v\"\xe9\a\n" +
+	"\x10\v\"\x80\b\n" +
 	"\x05Input\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.millrace.record.v1.CommandR\arequest\x128\n" +
 	"\benvelope\x18\x03 \x01(\v2\x1c.millrace.record.v1.EnvelopeR\benvelope\x12\x14\n" +
 	"\x05timer\x18\x04 \x01(\x04R\x05timer\x127\n" +
 	"\x06signal\x18\x05 \x01(\v2\x1f.millrace.record.v1.SignalInputR\x06signal\x123\n" +
-	"\x05batch\x18\x06 \x01(\v2\x1d.millrace.record.v1.BatchTurnR\x05batch\x12/\n" +
-	"\x05cause\x18\a \x01(\v2\x19.millrace.record.v1.CauseR\x05cause\x12\x0e\n" +
+	"\x05batch\x18\x06 \x01(\v2\x1d.millrace.record.v1.BatchTurnR\x05batch\x129\n" +
+	"\x06causal\x18\a \x01(\v2!.millrace.record.v1.CausalContextR\x06causal\x12\x0e\n" +
 	"\x02at\x18\b \x01(\x03R\x02at\x12\x16\n" +
 	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x1b\n" +
 	"\tqueued_at\x18\n" +
@@ -1214,8 +1216,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"journalled\x12\x1a\n" +
 	"\bresource\x18\r \x01(\x04R\bresource\x12\x14\n" +
 	"\x05block\x18\x0e \x01(\x04R\x05block\x12\x18\n" +
-	"\aoverdue\x18\x1e \x01(\x03R\aoverdue\x12\x16\n" +
-	"\x06origin\x18# \x01(\fR\x06origin\x12\x1f\n" +
+	"\aoverdue\x18\x1e \x01(\x03R\aoverdue\x12#\n" +
+	"\rtoken_context\x18# \x01(\fR\ftokenContext\x12\x1f\n" +
 	"\vopened_late\x18\" \x01(\x04R\n" +
 	"openedLate\x12\x14\n" +
 	"\x05retry\x18% \x01(\x06R\x05retry\x12\x18\n" +
@@ -1236,10 +1238,10 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"\x04move\x18\x02 \x01(\rR\x04moveJ\x04\b\x03\x10\x04\"_\n" +
 	"\x0eConditionSpans\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\fR\x05since\x127\n" +
-	"\x05ended\x18\x02 \x03(\v2!.millrace.record.v1.ConditionSpanR\x05ended\"[\n" +
+	"\x05ended\x18\x02 \x03(\v2!.millrace.record.v1.ConditionSpanR\x05ended\"^\n" +
 	"\rConditionSpan\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\fR\x05since\x124\n" +
-	"\x05until\x18\x02 \x01(\v2\x1e.millrace.record.v1.InputPlaceR\x05until\"@\n" +
+	"\x05since\x18\x01 \x01(\fR\x05since\x127\n" +
+	"\x05until\x18\x02 \x01(\v2!.millrace.record.v1.InputPositionR\x05until\"@\n" +
 	"\n" +
 	"ScopeWrite\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x1c\n" +
@@ -1251,9 +1253,8 @@ const file_millrace_record_v1_family_proto_rawDesc = "" +
 	"definition\x18\x01 \x01(\x04R\n" +
 	"definition\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12*\n" +
-	"\x11times_of_arrivals\x18\x03 \x03(\x03R\x0ftimesOfArrivals\"J\n" +
-	"\n" +
-	"InputPlace\x12\x0e\n" +
+	"\x11times_of_arrivals\x18\x03 \x03(\x03R\x0ftimesOfArrivals\"M\n" +
+	"\rInputPosition\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\x04R\x05blockB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
@@ -1272,7 +1273,7 @@ func file_millrace_record_v1_family_proto_rawDescGZIP() []byte {
 
 var file_millrace_record_v1_family_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_millrace_record_v1_family_proto_goTypes = []any{
-	(*Family)(nil),           // 0: millrace.record.v1.Family
+	(*CallTree)(nil),         // 0: millrace.record.v1.CallTree
 	(*OpenBacklog)(nil),      // 1: millrace.record.v1.OpenBacklog
 	(*Backlog)(nil),          // 2: millrace.record.v1.Backlog
 	(*Input)(nil),            // 3: millrace.record.v1.Input
@@ -1283,8 +1284,8 @@ var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*ScopeWrite)(nil),       // 8: millrace.record.v1.ScopeWrite
 	(*MetConditions)(nil),    // 9: millrace.record.v1.MetConditions
 	(*Refold)(nil),           // 10: millrace.record.v1.Refold
-	(*InputPlace)(nil),       // 11: millrace.record.v1.InputPlace
-	(*Cause)(nil),            // 12: millrace.record.v1.Cause
+	(*InputPosition)(nil),    // 11: millrace.record.v1.InputPosition
+	(*CausalContext)(nil),    // 12: millrace.record.v1.CausalContext
 	(*Command)(nil),          // 13: millrace.record.v1.Command
 	(*Envelope)(nil),         // 14: millrace.record.v1.Envelope
 	(*SignalInput)(nil),      // 15: millrace.record.v1.SignalInput
@@ -1293,21 +1294,21 @@ var file_millrace_record_v1_family_proto_goTypes = []any{
 	(*api.UpdateJob)(nil),    // 18: millrace.v1.UpdateJob
 }
 var file_millrace_record_v1_family_proto_depIdxs = []int32{
-	12, // 0: millrace.record.v1.Family.run:type_name -> millrace.record.v1.Cause
-	1,  // 1: millrace.record.v1.Family.backlogs:type_name -> millrace.record.v1.OpenBacklog
-	12, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.Cause
+	12, // 0: millrace.record.v1.CallTree.run:type_name -> millrace.record.v1.CausalContext
+	1,  // 1: millrace.record.v1.CallTree.backlogs:type_name -> millrace.record.v1.OpenBacklog
+	12, // 2: millrace.record.v1.Backlog.run:type_name -> millrace.record.v1.CausalContext
 	13, // 3: millrace.record.v1.Input.request:type_name -> millrace.record.v1.Command
 	14, // 4: millrace.record.v1.Input.envelope:type_name -> millrace.record.v1.Envelope
 	15, // 5: millrace.record.v1.Input.signal:type_name -> millrace.record.v1.SignalInput
 	16, // 6: millrace.record.v1.Input.batch:type_name -> millrace.record.v1.BatchTurn
-	12, // 7: millrace.record.v1.Input.cause:type_name -> millrace.record.v1.Cause
+	12, // 7: millrace.record.v1.Input.causal:type_name -> millrace.record.v1.CausalContext
 	8,  // 8: millrace.record.v1.Input.writes:type_name -> millrace.record.v1.ScopeWrite
 	17, // 9: millrace.record.v1.Input.written:type_name -> millrace.v1.SetVariables
 	4,  // 10: millrace.record.v1.Input.event:type_name -> millrace.record.v1.QueuedEvent
 	18, // 11: millrace.record.v1.Input.retries:type_name -> millrace.v1.UpdateJob
 	5,  // 12: millrace.record.v1.Input.token:type_name -> millrace.record.v1.TokenTurn
 	7,  // 13: millrace.record.v1.ConditionSpans.ended:type_name -> millrace.record.v1.ConditionSpan
-	11, // 14: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPlace
+	11, // 14: millrace.record.v1.ConditionSpan.until:type_name -> millrace.record.v1.InputPosition
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name

@@ -20,7 +20,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Family) MarshalVT() (dAtA []byte, err error) {
+func (m *CallTree) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -33,12 +33,12 @@ func (m *Family) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Family) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CallTree) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Family) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CallTree) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -144,15 +144,15 @@ func (m *Family) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.ImpatientUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImpatientUntil))
+	if m.PreemptingUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreemptingUntil))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.ImpatientSince != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImpatientSince))
+	if m.PreemptingSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreemptingSince))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -215,18 +215,18 @@ func (m *Family) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Offers != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offers))
+	if m.Attempts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempts))
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.Impatient != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Impatient))
+	if m.Preempting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Preempting))
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Patient != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patient))
+	if m.Ordinary != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ordinary))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -302,12 +302,12 @@ func (m *OpenBacklog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Holds) > 0 {
-		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.Barriers) > 0 {
+		for iNdEx := len(m.Barriers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Holds[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Barriers[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holds)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Barriers)*8))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -478,10 +478,10 @@ func (m *Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if len(m.Origin) > 0 {
-		i -= len(m.Origin)
-		copy(dAtA[i:], m.Origin)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Origin)))
+	if len(m.TokenContext) > 0 {
+		i -= len(m.TokenContext)
+		copy(dAtA[i:], m.TokenContext)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenContext)))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -576,8 +576,8 @@ func (m *Input) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Cause != nil {
-		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Causal != nil {
+		size, err := m.Causal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -987,7 +987,7 @@ func (m *Refold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *InputPlace) MarshalVT() (dAtA []byte, err error) {
+func (m *InputPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1000,12 +1000,12 @@ func (m *InputPlace) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *InputPlace) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InputPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *InputPlace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InputPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1035,7 +1035,7 @@ func (m *InputPlace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Family) SizeVT() (n int) {
+func (m *CallTree) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1060,14 +1060,14 @@ func (m *Family) SizeVT() (n int) {
 	if m.StoredTasks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredTasks))
 	}
-	if m.Patient != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Patient))
+	if m.Ordinary != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ordinary))
 	}
-	if m.Impatient != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Impatient))
+	if m.Preempting != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Preempting))
 	}
-	if m.Offers != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offers))
+	if m.Attempts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempts))
 	}
 	if m.Aside != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Aside))
@@ -1099,11 +1099,11 @@ func (m *Family) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ImpatientSince != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImpatientSince))
+	if m.PreemptingSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreemptingSince))
 	}
-	if m.ImpatientUntil != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImpatientUntil))
+	if m.PreemptingUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreemptingUntil))
 	}
 	if m.Stalled != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stalled))
@@ -1154,8 +1154,8 @@ func (m *OpenBacklog) SizeVT() (n int) {
 	if m.Instance != 0 {
 		n += 9
 	}
-	if len(m.Holds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Holds)*8)) + len(m.Holds)*8
+	if len(m.Barriers) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Barriers)*8)) + len(m.Barriers)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1209,8 +1209,8 @@ func (m *Input) SizeVT() (n int) {
 		l = m.Batch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Cause != nil {
-		l = m.Cause.SizeVT()
+	if m.Causal != nil {
+		l = m.Causal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.At != 0 {
@@ -1254,7 +1254,7 @@ func (m *Input) SizeVT() (n int) {
 	if m.OpenedLate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedLate))
 	}
-	l = len(m.Origin)
+	l = len(m.TokenContext)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1411,7 +1411,7 @@ func (m *Refold) SizeVT() (n int) {
 	return n
 }
 
-func (m *InputPlace) SizeVT() (n int) {
+func (m *InputPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1430,7 +1430,7 @@ func (m *InputPlace) SizeVT() (n int) {
 	return n
 }
 
-func (m *Family) UnmarshalVT(dAtA []byte) error {
+func (m *CallTree) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1453,10 +1453,10 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Family: wiretype end group for non-group")
+			return fmt.Errorf("proto: CallTree: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Family: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CallTree: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1489,7 +1489,7 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Run == nil {
-				m.Run = &Cause{}
+				m.Run = &CausalContext{}
 			}
 			if err := m.Run.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -1625,9 +1625,9 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Patient", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ordinary", wireType)
 			}
-			m.Patient = 0
+			m.Ordinary = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1637,16 +1637,16 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Patient |= uint32(b&0x7F) << shift
+				m.Ordinary |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Impatient", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Preempting", wireType)
 			}
-			m.Impatient = 0
+			m.Preempting = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1656,16 +1656,16 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Impatient |= uint32(b&0x7F) << shift
+				m.Preempting |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Offers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attempts", wireType)
 			}
-			m.Offers = 0
+			m.Attempts = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1675,7 +1675,7 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Offers |= uint32(b&0x7F) << shift
+				m.Attempts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1894,9 +1894,9 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImpatientSince", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreemptingSince", wireType)
 			}
-			m.ImpatientSince = 0
+			m.PreemptingSince = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1906,16 +1906,16 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ImpatientSince |= int64(b&0x7F) << shift
+				m.PreemptingSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ImpatientUntil", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreemptingUntil", wireType)
 			}
-			m.ImpatientUntil = 0
+			m.PreemptingUntil = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1925,7 +1925,7 @@ func (m *Family) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ImpatientUntil |= int64(b&0x7F) << shift
+				m.PreemptingUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2252,7 +2252,7 @@ func (m *OpenBacklog) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.Holds = append(m.Holds, v)
+				m.Barriers = append(m.Barriers, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2281,8 +2281,8 @@ func (m *OpenBacklog) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Holds) == 0 {
-					m.Holds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.Barriers) == 0 {
+					m.Barriers = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2291,10 +2291,10 @@ func (m *OpenBacklog) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.Holds = append(m.Holds, v)
+					m.Barriers = append(m.Barriers, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Barriers", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -2396,7 +2396,7 @@ func (m *Backlog) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Run == nil {
-				m.Run = &Cause{}
+				m.Run = &CausalContext{}
 			}
 			if err := m.Run.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2647,7 +2647,7 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Causal", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2674,10 +2674,10 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Cause == nil {
-				m.Cause = &Cause{}
+			if m.Causal == nil {
+				m.Causal = &CausalContext{}
 			}
-			if err := m.Cause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Causal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2959,7 +2959,7 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 			}
 		case 35:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenContext", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2986,9 +2986,9 @@ func (m *Input) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Origin = append(m.Origin[:0], dAtA[iNdEx:postIndex]...)
-			if m.Origin == nil {
-				m.Origin = []byte{}
+			m.TokenContext = append(m.TokenContext[:0], dAtA[iNdEx:postIndex]...)
+			if m.TokenContext == nil {
+				m.TokenContext = []byte{}
 			}
 			iNdEx = postIndex
 		case 36:
@@ -3561,7 +3561,7 @@ func (m *ConditionSpan) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Until == nil {
-				m.Until = &InputPlace{}
+				m.Until = &InputPosition{}
 			}
 			if err := m.Until.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4000,7 +4000,7 @@ func (m *Refold) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *InputPlace) UnmarshalVT(dAtA []byte) error {
+func (m *InputPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4023,10 +4023,10 @@ func (m *InputPlace) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: InputPlace: wiretype end group for non-group")
+			return fmt.Errorf("proto: InputPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: InputPlace: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InputPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -170,20 +170,20 @@ type LossRepair struct {
 	// Its message waits at the mailboxes of these slots are still being announced again.
 	Unannounced *Span `protobuf:"bytes,4,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// For each loss of this shard's own, the last row of the change log that it kept.
-	Setbacks []uint64 `protobuf:"varint,5,rep,packed,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Rollbacks []uint64 `protobuf:"varint,5,rep,packed,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The slots of all the losses, and for each of its own, the last block of keys that it kept.
 	Lost       []*Span  `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`
 	KeptBlocks []uint64 `protobuf:"varint,7,rep,packed,name=kept_blocks,json=keptBlocks,proto3" json:"kept_blocks,omitempty"`
 	// It is still telling those slots which of their messages its journals have.
-	Recalling bool `protobuf:"varint,8,opt,name=recalling,proto3" json:"recalling,omitempty"`
+	Reconciling bool `protobuf:"varint,8,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
 	// It has had a loss of its own, and waits for the other shards to do so. Up to cluster version 3 this was a deadline.
-	AwaitsRecall bool `protobuf:"varint,9,opt,name=awaits_recall,json=awaitsRecall,proto3" json:"awaits_recall,omitempty"`
+	AwaitsReconciliation bool `protobuf:"varint,9,opt,name=awaits_reconciliation,json=awaitsReconciliation,proto3" json:"awaits_reconciliation,omitempty"`
 	// The last block of the instances whose journals it reads.
-	RecallThrough uint64 `protobuf:"varint,10,opt,name=recall_through,json=recallThrough,proto3" json:"recall_through,omitempty"`
+	ReconcileThrough uint64 `protobuf:"varint,10,opt,name=reconcile_through,json=reconcileThrough,proto3" json:"reconcile_through,omitempty"`
 	// How many of the setbacks were under a release whose positions did not count them.
-	SetbacksBeforeUpgrade uint32 `protobuf:"varint,12,opt,name=setbacks_before_upgrade,json=setbacksBeforeUpgrade,proto3" json:"setbacks_before_upgrade,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	RollbacksBeforeUpgrade uint32 `protobuf:"varint,12,opt,name=rollbacks_before_upgrade,json=rollbacksBeforeUpgrade,proto3" json:"rollbacks_before_upgrade,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LossRepair) Reset() {
@@ -244,9 +244,9 @@ func (x *LossRepair) GetUnannounced() *Span {
 	return nil
 }
 
-func (x *LossRepair) GetSetbacks() []uint64 {
+func (x *LossRepair) GetRollbacks() []uint64 {
 	if x != nil {
-		return x.Setbacks
+		return x.Rollbacks
 	}
 	return nil
 }
@@ -265,30 +265,30 @@ func (x *LossRepair) GetKeptBlocks() []uint64 {
 	return nil
 }
 
-func (x *LossRepair) GetRecalling() bool {
+func (x *LossRepair) GetReconciling() bool {
 	if x != nil {
-		return x.Recalling
+		return x.Reconciling
 	}
 	return false
 }
 
-func (x *LossRepair) GetAwaitsRecall() bool {
+func (x *LossRepair) GetAwaitsReconciliation() bool {
 	if x != nil {
-		return x.AwaitsRecall
+		return x.AwaitsReconciliation
 	}
 	return false
 }
 
-func (x *LossRepair) GetRecallThrough() uint64 {
+func (x *LossRepair) GetReconcileThrough() uint64 {
 	if x != nil {
-		return x.RecallThrough
+		return x.ReconcileThrough
 	}
 	return 0
 }
 
-func (x *LossRepair) GetSetbacksBeforeUpgrade() uint32 {
+func (x *LossRepair) GetRollbacksBeforeUpgrade() uint32 {
 	if x != nil {
-		return x.SetbacksBeforeUpgrade
+		return x.RollbacksBeforeUpgrade
 	}
 	return 0
 }
@@ -307,7 +307,7 @@ const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\x05actor\x18\x06 \x01(\tR\x05actorJ\x04\b\x05\x10\x06\"Z\n" +
 	"\x06Losses\x124\n" +
 	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
-	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xaf\x03\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xcd\x03\n" +
 	"\n" +
 	"LossRepair\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x1a\n" +
@@ -315,16 +315,16 @@ const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\n" +
 	"registered\x18\x03 \x01(\x04R\n" +
 	"registered\x12:\n" +
-	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\x12\x1a\n" +
-	"\bsetbacks\x18\x05 \x03(\x04R\bsetbacks\x12,\n" +
+	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\x12\x1c\n" +
+	"\trollbacks\x18\x05 \x03(\x04R\trollbacks\x12,\n" +
 	"\x04lost\x18\x06 \x03(\v2\x18.millrace.record.v1.SpanR\x04lost\x12\x1f\n" +
 	"\vkept_blocks\x18\a \x03(\x04R\n" +
-	"keptBlocks\x12\x1c\n" +
-	"\trecalling\x18\b \x01(\bR\trecalling\x12#\n" +
-	"\rawaits_recall\x18\t \x01(\bR\fawaitsRecall\x12%\n" +
-	"\x0erecall_through\x18\n" +
-	" \x01(\x04R\rrecallThrough\x126\n" +
-	"\x17setbacks_before_upgrade\x18\f \x01(\rR\x15setbacksBeforeUpgradeJ\x04\b\v\x10\fB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"keptBlocks\x12 \n" +
+	"\vreconciling\x18\b \x01(\bR\vreconciling\x123\n" +
+	"\x15awaits_reconciliation\x18\t \x01(\bR\x14awaitsReconciliation\x12+\n" +
+	"\x11reconcile_through\x18\n" +
+	" \x01(\x04R\x10reconcileThrough\x128\n" +
+	"\x18rollbacks_before_upgrade\x18\f \x01(\rR\x16rollbacksBeforeUpgradeJ\x04\b\v\x10\fB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_loss_proto_rawDescOnce sync.Once

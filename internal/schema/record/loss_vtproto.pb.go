@@ -160,19 +160,19 @@ func (m *LossRepair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SetbacksBeforeUpgrade != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetbacksBeforeUpgrade))
+	if m.RollbacksBeforeUpgrade != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RollbacksBeforeUpgrade))
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.RecallThrough != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallThrough))
+	if m.ReconcileThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconcileThrough))
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.AwaitsRecall {
+	if m.AwaitsReconciliation {
 		i--
-		if m.AwaitsRecall {
+		if m.AwaitsReconciliation {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -180,9 +180,9 @@ func (m *LossRepair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.Recalling {
+	if m.Reconciling {
 		i--
-		if m.Recalling {
+		if m.Reconciling {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -222,14 +222,14 @@ func (m *LossRepair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if len(m.Setbacks) > 0 {
+	if len(m.Rollbacks) > 0 {
 		var pksize4 int
-		for _, num := range m.Setbacks {
+		for _, num := range m.Rollbacks {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.Setbacks {
+		for _, num := range m.Rollbacks {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -334,9 +334,9 @@ func (m *LossRepair) SizeVT() (n int) {
 		l = m.Unannounced.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Setbacks) > 0 {
+	if len(m.Rollbacks) > 0 {
 		l = 0
-		for _, e := range m.Setbacks {
+		for _, e := range m.Rollbacks {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -354,17 +354,17 @@ func (m *LossRepair) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Recalling {
+	if m.Reconciling {
 		n += 2
 	}
-	if m.AwaitsRecall {
+	if m.AwaitsReconciliation {
 		n += 2
 	}
-	if m.RecallThrough != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallThrough))
+	if m.ReconcileThrough != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReconcileThrough))
 	}
-	if m.SetbacksBeforeUpgrade != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetbacksBeforeUpgrade))
+	if m.RollbacksBeforeUpgrade != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RollbacksBeforeUpgrade))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -763,7 +763,7 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Setbacks = append(m.Setbacks, v)
+				m.Rollbacks = append(m.Rollbacks, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -798,8 +798,8 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Setbacks) == 0 {
-					m.Setbacks = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.Rollbacks) == 0 {
+					m.Rollbacks = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -817,10 +817,10 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Setbacks = append(m.Setbacks, v)
+					m.Rollbacks = append(m.Rollbacks, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Setbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Rollbacks", wireType)
 			}
 		case 6:
 			if wireType != 2 {
@@ -934,7 +934,7 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recalling", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconciling", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -951,10 +951,10 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Recalling = bool(v != 0)
+			m.Reconciling = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRecall", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsReconciliation", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -971,12 +971,12 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.AwaitsRecall = bool(v != 0)
+			m.AwaitsReconciliation = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecallThrough", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReconcileThrough", wireType)
 			}
-			m.RecallThrough = 0
+			m.ReconcileThrough = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -986,16 +986,16 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RecallThrough |= uint64(b&0x7F) << shift
+				m.ReconcileThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SetbacksBeforeUpgrade", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbacksBeforeUpgrade", wireType)
 			}
-			m.SetbacksBeforeUpgrade = 0
+			m.RollbacksBeforeUpgrade = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1005,7 +1005,7 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SetbacksBeforeUpgrade |= uint32(b&0x7F) << shift
+				m.RollbacksBeforeUpgrade |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -26,30 +26,30 @@ const (
 )
 
 // Takings are messages that journals have; see shard/messages/lost_deliveries.go.
-type Takings struct {
+type DeliveryRecords struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the messages' slots. Without any, the envelope only says that its sender is still reading.
-	List []*Taking `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	List []*DeliveryRecord `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// Where the sender reads on once these are confirmed.
 	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Takings) Reset() {
-	*x = Takings{}
+func (x *DeliveryRecords) Reset() {
+	*x = DeliveryRecords{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Takings) String() string {
+func (x *DeliveryRecords) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Takings) ProtoMessage() {}
+func (*DeliveryRecords) ProtoMessage() {}
 
-func (x *Takings) ProtoReflect() protoreflect.Message {
+func (x *DeliveryRecords) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -61,26 +61,26 @@ func (x *Takings) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Takings.ProtoReflect.Descriptor instead.
-func (*Takings) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeliveryRecords.ProtoReflect.Descriptor instead.
+func (*DeliveryRecords) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Takings) GetList() []*Taking {
+func (x *DeliveryRecords) GetList() []*DeliveryRecord {
 	if x != nil {
 		return x.List
 	}
 	return nil
 }
 
-func (x *Takings) GetCursor() []byte {
+func (x *DeliveryRecords) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
 	}
 	return nil
 }
 
-type Taking struct {
+type DeliveryRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Message        uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
 	Delivery       *api.Delivery          `protobuf:"bytes,2,opt,name=delivery,proto3" json:"delivery,omitempty"`
@@ -93,20 +93,20 @@ type Taking struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Taking) Reset() {
-	*x = Taking{}
+func (x *DeliveryRecord) Reset() {
+	*x = DeliveryRecord{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Taking) String() string {
+func (x *DeliveryRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Taking) ProtoMessage() {}
+func (*DeliveryRecord) ProtoMessage() {}
 
-func (x *Taking) ProtoReflect() protoreflect.Message {
+func (x *DeliveryRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -118,47 +118,47 @@ func (x *Taking) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Taking.ProtoReflect.Descriptor instead.
-func (*Taking) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeliveryRecord.ProtoReflect.Descriptor instead.
+func (*DeliveryRecord) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Taking) GetMessage() uint64 {
+func (x *DeliveryRecord) GetMessage() uint64 {
 	if x != nil {
 		return x.Message
 	}
 	return 0
 }
 
-func (x *Taking) GetDelivery() *api.Delivery {
+func (x *DeliveryRecord) GetDelivery() *api.Delivery {
 	if x != nil {
 		return x.Delivery
 	}
 	return nil
 }
 
-func (x *Taking) GetName() string {
+func (x *DeliveryRecord) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Taking) GetCorrelationKey() string {
+func (x *DeliveryRecord) GetCorrelationKey() string {
 	if x != nil {
 		return x.CorrelationKey
 	}
 	return ""
 }
 
-func (x *Taking) GetMessageId() string {
+func (x *DeliveryRecord) GetMessageId() string {
 	if x != nil {
 		return x.MessageId
 	}
 	return ""
 }
 
-func (x *Taking) GetReadThrough() uint64 {
+func (x *DeliveryRecord) GetReadThrough() uint64 {
 	if x != nil {
 		return x.ReadThrough
 	}
@@ -252,8 +252,8 @@ func (x *Pin) GetInstance() uint64 {
 
 // Unconfirmed is a wait that may have missed something which another shard has.
 type Unconfirmed struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Cause *Cause                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Causal *CausalContext         `protobuf:"bytes,1,opt,name=causal,proto3" json:"causal,omitempty"`
 	// The oldest acknowledged message that it is owed. Not set until the mailbox has answered.
 	Owed *Owed `protobuf:"bytes,2,opt,name=owed,proto3" json:"owed,omitempty"`
 	// When that message was stored.
@@ -302,9 +302,9 @@ func (*Unconfirmed) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Unconfirmed) GetCause() *Cause {
+func (x *Unconfirmed) GetCausal() *CausalContext {
 	if x != nil {
-		return x.Cause
+		return x.Causal
 	}
 	return nil
 }
@@ -364,8 +364,8 @@ type Owed struct {
 	StoredAt int64                  `protobuf:"varint,1,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
 	Message  uint64                 `protobuf:"fixed64,2,opt,name=message,proto3" json:"message,omitempty"`
 	// Only in a receipt: a hash of the consumer that owes it, and the serial of that consumer's latest offer.
-	Consumer    uint64 `protobuf:"fixed64,3,opt,name=consumer,proto3" json:"consumer,omitempty"`
-	OfferSerial uint64 `protobuf:"varint,4,opt,name=offer_serial,json=offerSerial,proto3" json:"offer_serial,omitempty"`
+	Consumer      uint64 `protobuf:"fixed64,3,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	AttemptSerial uint64 `protobuf:"varint,4,opt,name=attempt_serial,json=attemptSerial,proto3" json:"attempt_serial,omitempty"`
 	// That offer has had no answer for so long that the mailbox is itself waiting for a silent shard.
 	Stalled       bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -423,9 +423,9 @@ func (x *Owed) GetConsumer() uint64 {
 	return 0
 }
 
-func (x *Owed) GetOfferSerial() uint64 {
+func (x *Owed) GetAttemptSerial() uint64 {
 	if x != nil {
-		return x.OfferSerial
+		return x.AttemptSerial
 	}
 	return 0
 }
@@ -524,7 +524,7 @@ type Subscription struct {
 	// How long before opened_at the wait counts as open.
 	Lateness int64 `protobuf:"varint,5,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	// It has inherited the claim of a wait that was closed unanswered, and its instance had no wait in this time.
-	Away *Stay `protobuf:"bytes,6,opt,name=away,proto3" json:"away,omitempty"`
+	Away *SubscriptionInterval `protobuf:"bytes,6,opt,name=away,proto3" json:"away,omitempty"`
 	// Counts the times that the wait was parked or resumed, so that an old update cannot undo a newer one.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The messages in its past. However uncertain the clocks are, the wait has opened after those were published.
@@ -649,7 +649,7 @@ func (x *Subscription) GetLateness() int64 {
 	return 0
 }
 
-func (x *Subscription) GetAway() *Stay {
+func (x *Subscription) GetAway() *SubscriptionInterval {
 	if x != nil {
 		return x.Away
 	}
@@ -711,7 +711,7 @@ type SubscriptionUpdate struct {
 	// It stands for a suspended instance, and keeps its claim, but is offered nothing; see shard/messages/places.go.
 	Parked bool `protobuf:"varint,13,opt,name=parked,proto3" json:"parked,omitempty"`
 	// The wait is unconfirmed, and this is its family. The receipt is to say what it is owed.
-	AskingFamily uint64 `protobuf:"fixed64,14,opt,name=asking_family,json=askingFamily,proto3" json:"asking_family,omitempty"`
+	AskingCallTree uint64 `protobuf:"fixed64,14,opt,name=asking_call_tree,json=askingCallTree,proto3" json:"asking_call_tree,omitempty"`
 	// Stay.lag of that departure.
 	Lag           int64 `protobuf:"varint,40,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -867,9 +867,9 @@ func (x *SubscriptionUpdate) GetParked() bool {
 	return false
 }
 
-func (x *SubscriptionUpdate) GetAskingFamily() uint64 {
+func (x *SubscriptionUpdate) GetAskingCallTree() uint64 {
 	if x != nil {
-		return x.AskingFamily
+		return x.AskingCallTree
 	}
 	return 0
 }
@@ -896,18 +896,18 @@ type WaitRecord struct {
 	// The after_loss of the offer that it took last.
 	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// The cause of its token, if a migration has only opened the wait again.
-	BeforeMigration *Cause `protobuf:"bytes,87,opt,name=before_migration,json=beforeMigration,proto3" json:"before_migration,omitempty"`
+	BeforeMigration *CausalContext `protobuf:"bytes,87,opt,name=before_migration,json=beforeMigration,proto3" json:"before_migration,omitempty"`
 	// If it has replaced a wait that an earlier release migrated, the time of that migration.
 	ReroutedSince int64 `protobuf:"varint,300,opt,name=rerouted_since,json=reroutedSince,proto3" json:"rerouted_since,omitempty"`
 	// As in Subscription.
-	Lateness   int64    `protobuf:"varint,14,opt,name=lateness,proto3" json:"lateness,omitempty"`
-	Away       *Stay    `protobuf:"bytes,15,opt,name=away,proto3" json:"away,omitempty"`
-	Epoch      uint64   `protobuf:"varint,16,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	CausedBy   []uint64 `protobuf:"fixed64,18,rep,packed,name=caused_by,json=causedBy,proto3" json:"caused_by,omitempty"`
-	FromSerial uint64   `protobuf:"varint,19,opt,name=from_serial,json=fromSerial,proto3" json:"from_serial,omitempty"`
+	Lateness   int64                 `protobuf:"varint,14,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	Away       *SubscriptionInterval `protobuf:"bytes,15,opt,name=away,proto3" json:"away,omitempty"`
+	Epoch      uint64                `protobuf:"varint,16,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	CausedBy   []uint64              `protobuf:"fixed64,18,rep,packed,name=caused_by,json=causedBy,proto3" json:"caused_by,omitempty"`
+	FromSerial uint64                `protobuf:"varint,19,opt,name=from_serial,json=fromSerial,proto3" json:"from_serial,omitempty"`
 	// The rest of its past, as in Cause.
-	Signals  []*PastSignal `protobuf:"bytes,20,rep,name=signals,proto3" json:"signals,omitempty"`
-	Unlisted *PastSignal   `protobuf:"bytes,21,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Signals  []*HistorySignal `protobuf:"bytes,20,rep,name=signals,proto3" json:"signals,omitempty"`
+	Unlisted *HistorySignal   `protobuf:"bytes,21,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// As in Input.
 	Path []byte `protobuf:"bytes,17,opt,name=path,proto3" json:"path,omitempty"`
 	// The key of the first message that it declined because it is not among the receivers.
@@ -1009,7 +1009,7 @@ func (x *WaitRecord) GetAfterLoss() uint64 {
 	return 0
 }
 
-func (x *WaitRecord) GetBeforeMigration() *Cause {
+func (x *WaitRecord) GetBeforeMigration() *CausalContext {
 	if x != nil {
 		return x.BeforeMigration
 	}
@@ -1030,7 +1030,7 @@ func (x *WaitRecord) GetLateness() int64 {
 	return 0
 }
 
-func (x *WaitRecord) GetAway() *Stay {
+func (x *WaitRecord) GetAway() *SubscriptionInterval {
 	if x != nil {
 		return x.Away
 	}
@@ -1058,14 +1058,14 @@ func (x *WaitRecord) GetFromSerial() uint64 {
 	return 0
 }
 
-func (x *WaitRecord) GetSignals() []*PastSignal {
+func (x *WaitRecord) GetSignals() []*HistorySignal {
 	if x != nil {
 		return x.Signals
 	}
 	return nil
 }
 
-func (x *WaitRecord) GetUnlisted() *PastSignal {
+func (x *WaitRecord) GetUnlisted() *HistorySignal {
 	if x != nil {
 		return x.Unlisted
 	}
@@ -1088,7 +1088,7 @@ func (x *WaitRecord) GetFirstPassed() uint64 {
 
 // Offer asks a wait to take a message. The answer is a SubscriptionUpdate. Without a
 // message, it only asks whether the wait has closed.
-type Offer struct {
+type DeliveryAttempt struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CorrelationKey string                 `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
@@ -1108,7 +1108,7 @@ type Offer struct {
 	// When the message was stored.
 	StoredAt int64 `protobuf:"varint,13,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
 	// The publications from this position on wait for the offer. Zero for none.
-	HeldFrom uint64 `protobuf:"varint,14,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
+	AckDelayedFrom uint64 `protobuf:"varint,14,opt,name=ack_delayed_from,json=ackDelayedFrom,proto3" json:"ack_delayed_from,omitempty"`
 	// The consumer's handed_through.
 	HandedThrough uint64 `protobuf:"varint,15,opt,name=handed_through,json=handedThrough,proto3" json:"handed_through,omitempty"`
 	// As in FollowingMessage.
@@ -1118,20 +1118,20 @@ type Offer struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Offer) Reset() {
-	*x = Offer{}
+func (x *DeliveryAttempt) Reset() {
+	*x = DeliveryAttempt{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Offer) String() string {
+func (x *DeliveryAttempt) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Offer) ProtoMessage() {}
+func (*DeliveryAttempt) ProtoMessage() {}
 
-func (x *Offer) ProtoReflect() protoreflect.Message {
+func (x *DeliveryAttempt) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1143,117 +1143,117 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
-func (*Offer) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeliveryAttempt.ProtoReflect.Descriptor instead.
+func (*DeliveryAttempt) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Offer) GetName() string {
+func (x *DeliveryAttempt) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Offer) GetCorrelationKey() string {
+func (x *DeliveryAttempt) GetCorrelationKey() string {
 	if x != nil {
 		return x.CorrelationKey
 	}
 	return ""
 }
 
-func (x *Offer) GetProcessId() string {
+func (x *DeliveryAttempt) GetProcessId() string {
 	if x != nil {
 		return x.ProcessId
 	}
 	return ""
 }
 
-func (x *Offer) GetSubscription() *Subscription {
+func (x *DeliveryAttempt) GetSubscription() *Subscription {
 	if x != nil {
 		return x.Subscription
 	}
 	return nil
 }
 
-func (x *Offer) GetMessage() uint64 {
+func (x *DeliveryAttempt) GetMessage() uint64 {
 	if x != nil {
 		return x.Message
 	}
 	return 0
 }
 
-func (x *Offer) GetMessageId() string {
+func (x *DeliveryAttempt) GetMessageId() string {
 	if x != nil {
 		return x.MessageId
 	}
 	return ""
 }
 
-func (x *Offer) GetPosition() uint64 {
+func (x *DeliveryAttempt) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *Offer) GetFollowing() []*FollowingMessage {
+func (x *DeliveryAttempt) GetFollowing() []*FollowingMessage {
 	if x != nil {
 		return x.Following
 	}
 	return nil
 }
 
-func (x *Offer) GetNothingOwed() bool {
+func (x *DeliveryAttempt) GetNothingOwed() bool {
 	if x != nil {
 		return x.NothingOwed
 	}
 	return false
 }
 
-func (x *Offer) GetAfterLoss() uint64 {
+func (x *DeliveryAttempt) GetAfterLoss() uint64 {
 	if x != nil {
 		return x.AfterLoss
 	}
 	return 0
 }
 
-func (x *Offer) GetSerial() uint64 {
+func (x *DeliveryAttempt) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *Offer) GetStoredAt() int64 {
+func (x *DeliveryAttempt) GetStoredAt() int64 {
 	if x != nil {
 		return x.StoredAt
 	}
 	return 0
 }
 
-func (x *Offer) GetHeldFrom() uint64 {
+func (x *DeliveryAttempt) GetAckDelayedFrom() uint64 {
 	if x != nil {
-		return x.HeldFrom
+		return x.AckDelayedFrom
 	}
 	return 0
 }
 
-func (x *Offer) GetHandedThrough() uint64 {
+func (x *DeliveryAttempt) GetHandedThrough() uint64 {
 	if x != nil {
 		return x.HandedThrough
 	}
 	return 0
 }
 
-func (x *Offer) GetHasTimeToLive() bool {
+func (x *DeliveryAttempt) GetHasTimeToLive() bool {
 	if x != nil {
 		return x.HasTimeToLive
 	}
 	return false
 }
 
-func (x *Offer) GetStoredSerial() uint64 {
+func (x *DeliveryAttempt) GetStoredSerial() uint64 {
 	if x != nil {
 		return x.StoredSerial
 	}
@@ -1425,7 +1425,7 @@ func (x *StartedInstanceEnded) GetSince() int64 {
 // Mailbox is where the messages and the waits of one name and correlation key
 // meet. It holds its newest message and each process's oldest wait itself, so
 // the usual mailbox, with one of each, is a single row.
-type Mailbox struct {
+type CorrelationBuffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Some consumers were not advanced, because a log entry had used up its budget.
 	StartsDue bool `protobuf:"varint,140,opt,name=starts_due,json=startsDue,proto3" json:"starts_due,omitempty"`
@@ -1446,20 +1446,20 @@ type Mailbox struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mailbox) Reset() {
-	*x = Mailbox{}
+func (x *CorrelationBuffer) Reset() {
+	*x = CorrelationBuffer{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mailbox) String() string {
+func (x *CorrelationBuffer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mailbox) ProtoMessage() {}
+func (*CorrelationBuffer) ProtoMessage() {}
 
-func (x *Mailbox) ProtoReflect() protoreflect.Message {
+func (x *CorrelationBuffer) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1471,68 +1471,68 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
-func (*Mailbox) Descriptor() ([]byte, []int) {
+// Deprecated: Use CorrelationBuffer.ProtoReflect.Descriptor instead.
+func (*CorrelationBuffer) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Mailbox) GetStartsDue() bool {
+func (x *CorrelationBuffer) GetStartsDue() bool {
 	if x != nil {
 		return x.StartsDue
 	}
 	return false
 }
 
-func (x *Mailbox) GetLast() uint64 {
+func (x *CorrelationBuffer) GetLast() uint64 {
 	if x != nil {
 		return x.Last
 	}
 	return 0
 }
 
-func (x *Mailbox) GetNewest() *BufferedMessage {
+func (x *CorrelationBuffer) GetNewest() *BufferedMessage {
 	if x != nil {
 		return x.Newest
 	}
 	return nil
 }
 
-func (x *Mailbox) GetOlderCount() uint64 {
+func (x *CorrelationBuffer) GetOlderCount() uint64 {
 	if x != nil {
 		return x.OlderCount
 	}
 	return 0
 }
 
-func (x *Mailbox) GetConsumers() []*Consumer {
+func (x *CorrelationBuffer) GetConsumers() []*Consumer {
 	if x != nil {
 		return x.Consumers
 	}
 	return nil
 }
 
-func (x *Mailbox) GetLatestExpiry() int64 {
+func (x *CorrelationBuffer) GetLatestExpiry() int64 {
 	if x != nil {
 		return x.LatestExpiry
 	}
 	return 0
 }
 
-func (x *Mailbox) GetSegmentLife() int64 {
+func (x *CorrelationBuffer) GetSegmentLife() int64 {
 	if x != nil {
 		return x.SegmentLife
 	}
 	return 0
 }
 
-func (x *Mailbox) GetLongestLife() int64 {
+func (x *CorrelationBuffer) GetLongestLife() int64 {
 	if x != nil {
 		return x.LongestLife
 	}
 	return 0
 }
 
-func (x *Mailbox) GetFirstMessage() uint64 {
+func (x *CorrelationBuffer) GetFirstMessage() uint64 {
 	if x != nil {
 		return x.FirstMessage
 	}
@@ -1670,16 +1670,16 @@ type Consumer struct {
 	Cursor uint64  `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Skips  []*Skip `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty"`
 	// The oldest offer that awaits its answer.
-	OfferedTo       *Subscription `protobuf:"bytes,6,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
-	OfferedMessage  uint64        `protobuf:"fixed64,7,opt,name=offered_message,json=offeredMessage,proto3" json:"offered_message,omitempty"`
-	OfferedPosition uint64        `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
+	AttemptTo       *Subscription `protobuf:"bytes,6,opt,name=attempt_to,json=attemptTo,proto3" json:"attempt_to,omitempty"`
+	AttemptMessage  uint64        `protobuf:"fixed64,7,opt,name=attempt_message,json=attemptMessage,proto3" json:"attempt_message,omitempty"`
+	AttemptPosition uint64        `protobuf:"varint,8,opt,name=attempt_position,json=attemptPosition,proto3" json:"attempt_position,omitempty"`
 	// Its serial, and the position of its last message.
-	OfferSerial    uint64 `protobuf:"varint,27,opt,name=offer_serial,json=offerSerial,proto3" json:"offer_serial,omitempty"`
-	OfferedThrough uint64 `protobuf:"varint,28,opt,name=offered_through,json=offeredThrough,proto3" json:"offered_through,omitempty"`
+	AttemptSerial  uint64 `protobuf:"varint,27,opt,name=attempt_serial,json=attemptSerial,proto3" json:"attempt_serial,omitempty"`
+	AttemptThrough uint64 `protobuf:"varint,28,opt,name=attempt_through,json=attemptThrough,proto3" json:"attempt_through,omitempty"`
 	// A repeated publication waits for the answer to that offer.
-	OfferAwaited bool `protobuf:"varint,26,opt,name=offer_awaited,json=offerAwaited,proto3" json:"offer_awaited,omitempty"`
+	AttemptAwaited bool `protobuf:"varint,26,opt,name=attempt_awaited,json=attemptAwaited,proto3" json:"attempt_awaited,omitempty"`
 	// That offer's after_loss.
-	OfferedAfterLoss uint64 `protobuf:"varint,86,opt,name=offered_after_loss,json=offeredAfterLoss,proto3" json:"offered_after_loss,omitempty"`
+	AttemptAfterLoss uint64 `protobuf:"varint,86,opt,name=attempt_after_loss,json=attemptAfterLoss,proto3" json:"attempt_after_loss,omitempty"`
 	// The active instance that a message of this mailbox started, and when the
 	// last such instance ended.
 	Started        uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
@@ -1687,7 +1687,7 @@ type Consumer struct {
 	// Only where the clock may stand still: the serial of that moment.
 	StartedEndedSerial uint64 `protobuf:"varint,130,opt,name=started_ended_serial,json=startedEndedSerial,proto3" json:"started_ended_serial,omitempty"`
 	// A cause with the past of that end, if it has any.
-	StartedEndedPast *Cause `protobuf:"bytes,132,opt,name=started_ended_past,json=startedEndedPast,proto3" json:"started_ended_past,omitempty"`
+	StartedEndedHistory *CausalContext `protobuf:"bytes,132,opt,name=started_ended_history,json=startedEndedHistory,proto3" json:"started_ended_history,omitempty"`
 	// The largest leeway of its subscriptions, for as long as it has several.
 	MaxLeeway int64 `protobuf:"zigzag64,133,opt,name=max_leeway,json=maxLeeway,proto3" json:"max_leeway,omitempty"`
 	// Whether any message here could start the process, and the last position that
@@ -1699,18 +1699,18 @@ type Consumer struct {
 	// The last position that the start cursor has passed although its message is for a connector's wait in the process.
 	LeftForWait uint64 `protobuf:"varint,56,opt,name=left_for_wait,json=leftForWait,proto3" json:"left_for_wait,omitempty"`
 	// From this position on, a publication is not acknowledged until the process has taken it. Zero for none.
-	HeldFrom uint64 `protobuf:"varint,15,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
+	AckDelayedFrom uint64 `protobuf:"varint,15,opt,name=ack_delayed_from,json=ackDelayedFrom,proto3" json:"ack_delayed_from,omitempty"`
 	// The last position that a migration has handed over. Those up to it may have been acknowledged although they are held.
 	HandedThrough uint64 `protobuf:"varint,73,opt,name=handed_through,json=handedThrough,proto3" json:"handed_through,omitempty"`
 	// How many of Offer.following the last accepted offer delivered.
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
 	// The times in which the process has had a wait, or senders were refused, oldest first. Until it has skipped
 	// a message, they and the next three fields are dropped whenever its line of messages is empty.
-	Stays []*Stay `protobuf:"bytes,22,rep,name=stays,proto3" json:"stays,omitempty"`
+	Intervals []*SubscriptionInterval `protobuf:"bytes,22,rep,name=intervals,proto3" json:"intervals,omitempty"`
 	// The times of refusal alone.
-	Refusals []*Stay `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals []*SubscriptionInterval `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The times from an instance's first stay to the end of its last, oldest first. None lies within another.
-	Reaches []*Stay `protobuf:"bytes,41,rep,name=reaches,proto3" json:"reaches,omitempty"`
+	Reaches []*SubscriptionInterval `protobuf:"bytes,41,rep,name=reaches,proto3" json:"reaches,omitempty"`
 	// The latest departure of an instance that had left before.
 	ReturnedAt int64 `protobuf:"varint,42,opt,name=returned_at,json=returnedAt,proto3" json:"returned_at,omitempty"`
 	// When the process last left a wait with a message, and about how many microseconds it needs for each.
@@ -1730,16 +1730,16 @@ type Consumer struct {
 	// How many of its waits are parked.
 	Parked uint64 `protobuf:"varint,29,opt,name=parked,proto3" json:"parked,omitempty"`
 	// The later offers that await their answers too, oldest first, and the last position that was offered in that way.
-	Beside        []*OpenOffer `protobuf:"bytes,70,rep,name=beside,proto3" json:"beside,omitempty"`
-	BesideThrough uint64       `protobuf:"varint,71,opt,name=beside_through,json=besideThrough,proto3" json:"beside_through,omitempty"`
+	Pipelined        []*PipelinedAttempt `protobuf:"bytes,70,rep,name=pipelined,proto3" json:"pipelined,omitempty"`
+	PipelinedThrough uint64              `protobuf:"varint,71,opt,name=pipelined_through,json=pipelinedThrough,proto3" json:"pipelined_through,omitempty"`
 	// One of the offers that were made together was not taken.
 	LeftBehind bool `protobuf:"varint,72,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"`
 	// When the first offer was made.
-	OfferedAt int64 `protobuf:"varint,75,opt,name=offered_at,json=offeredAt,proto3" json:"offered_at,omitempty"`
+	AttemptedAt int64 `protobuf:"varint,75,opt,name=attempted_at,json=attemptedAt,proto3" json:"attempted_at,omitempty"`
 	// It has not been sent yet; see shard/messages/elders.go.
-	OfferWithheld bool `protobuf:"varint,76,opt,name=offer_withheld,json=offerWithheld,proto3" json:"offer_withheld,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AttemptWithheld bool `protobuf:"varint,76,opt,name=attempt_withheld,json=attemptWithheld,proto3" json:"attempt_withheld,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
@@ -1807,51 +1807,51 @@ func (x *Consumer) GetSkips() []*Skip {
 	return nil
 }
 
-func (x *Consumer) GetOfferedTo() *Subscription {
+func (x *Consumer) GetAttemptTo() *Subscription {
 	if x != nil {
-		return x.OfferedTo
+		return x.AttemptTo
 	}
 	return nil
 }
 
-func (x *Consumer) GetOfferedMessage() uint64 {
+func (x *Consumer) GetAttemptMessage() uint64 {
 	if x != nil {
-		return x.OfferedMessage
+		return x.AttemptMessage
 	}
 	return 0
 }
 
-func (x *Consumer) GetOfferedPosition() uint64 {
+func (x *Consumer) GetAttemptPosition() uint64 {
 	if x != nil {
-		return x.OfferedPosition
+		return x.AttemptPosition
 	}
 	return 0
 }
 
-func (x *Consumer) GetOfferSerial() uint64 {
+func (x *Consumer) GetAttemptSerial() uint64 {
 	if x != nil {
-		return x.OfferSerial
+		return x.AttemptSerial
 	}
 	return 0
 }
 
-func (x *Consumer) GetOfferedThrough() uint64 {
+func (x *Consumer) GetAttemptThrough() uint64 {
 	if x != nil {
-		return x.OfferedThrough
+		return x.AttemptThrough
 	}
 	return 0
 }
 
-func (x *Consumer) GetOfferAwaited() bool {
+func (x *Consumer) GetAttemptAwaited() bool {
 	if x != nil {
-		return x.OfferAwaited
+		return x.AttemptAwaited
 	}
 	return false
 }
 
-func (x *Consumer) GetOfferedAfterLoss() uint64 {
+func (x *Consumer) GetAttemptAfterLoss() uint64 {
 	if x != nil {
-		return x.OfferedAfterLoss
+		return x.AttemptAfterLoss
 	}
 	return 0
 }
@@ -1877,9 +1877,9 @@ func (x *Consumer) GetStartedEndedSerial() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetStartedEndedPast() *Cause {
+func (x *Consumer) GetStartedEndedHistory() *CausalContext {
 	if x != nil {
-		return x.StartedEndedPast
+		return x.StartedEndedHistory
 	}
 	return nil
 }
@@ -1919,9 +1919,9 @@ func (x *Consumer) GetLeftForWait() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetHeldFrom() uint64 {
+func (x *Consumer) GetAckDelayedFrom() uint64 {
 	if x != nil {
-		return x.HeldFrom
+		return x.AckDelayedFrom
 	}
 	return 0
 }
@@ -1940,21 +1940,21 @@ func (x *Consumer) GetLastFollowing() uint32 {
 	return 0
 }
 
-func (x *Consumer) GetStays() []*Stay {
+func (x *Consumer) GetIntervals() []*SubscriptionInterval {
 	if x != nil {
-		return x.Stays
+		return x.Intervals
 	}
 	return nil
 }
 
-func (x *Consumer) GetRefusals() []*Stay {
+func (x *Consumer) GetRefusals() []*SubscriptionInterval {
 	if x != nil {
 		return x.Refusals
 	}
 	return nil
 }
 
-func (x *Consumer) GetReaches() []*Stay {
+func (x *Consumer) GetReaches() []*SubscriptionInterval {
 	if x != nil {
 		return x.Reaches
 	}
@@ -2024,16 +2024,16 @@ func (x *Consumer) GetParked() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetBeside() []*OpenOffer {
+func (x *Consumer) GetPipelined() []*PipelinedAttempt {
 	if x != nil {
-		return x.Beside
+		return x.Pipelined
 	}
 	return nil
 }
 
-func (x *Consumer) GetBesideThrough() uint64 {
+func (x *Consumer) GetPipelinedThrough() uint64 {
 	if x != nil {
-		return x.BesideThrough
+		return x.PipelinedThrough
 	}
 	return 0
 }
@@ -2045,22 +2045,22 @@ func (x *Consumer) GetLeftBehind() bool {
 	return false
 }
 
-func (x *Consumer) GetOfferedAt() int64 {
+func (x *Consumer) GetAttemptedAt() int64 {
 	if x != nil {
-		return x.OfferedAt
+		return x.AttemptedAt
 	}
 	return 0
 }
 
-func (x *Consumer) GetOfferWithheld() bool {
+func (x *Consumer) GetAttemptWithheld() bool {
 	if x != nil {
-		return x.OfferWithheld
+		return x.AttemptWithheld
 	}
 	return false
 }
 
 // An offer of one message that awaits its answer.
-type OpenOffer struct {
+type PipelinedAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            *Subscription          `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	Message       uint64                 `protobuf:"fixed64,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -2071,20 +2071,20 @@ type OpenOffer struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OpenOffer) Reset() {
-	*x = OpenOffer{}
+func (x *PipelinedAttempt) Reset() {
+	*x = PipelinedAttempt{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OpenOffer) String() string {
+func (x *PipelinedAttempt) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OpenOffer) ProtoMessage() {}
+func (*PipelinedAttempt) ProtoMessage() {}
 
-func (x *OpenOffer) ProtoReflect() protoreflect.Message {
+func (x *PipelinedAttempt) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2096,40 +2096,40 @@ func (x *OpenOffer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OpenOffer.ProtoReflect.Descriptor instead.
-func (*OpenOffer) Descriptor() ([]byte, []int) {
+// Deprecated: Use PipelinedAttempt.ProtoReflect.Descriptor instead.
+func (*PipelinedAttempt) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *OpenOffer) GetTo() *Subscription {
+func (x *PipelinedAttempt) GetTo() *Subscription {
 	if x != nil {
 		return x.To
 	}
 	return nil
 }
 
-func (x *OpenOffer) GetMessage() uint64 {
+func (x *PipelinedAttempt) GetMessage() uint64 {
 	if x != nil {
 		return x.Message
 	}
 	return 0
 }
 
-func (x *OpenOffer) GetPosition() uint64 {
+func (x *PipelinedAttempt) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *OpenOffer) GetSerial() uint64 {
+func (x *PipelinedAttempt) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
 	}
 	return 0
 }
 
-func (x *OpenOffer) GetAfterLoss() uint64 {
+func (x *PipelinedAttempt) GetAfterLoss() uint64 {
 	if x != nil {
 		return x.AfterLoss
 	}
@@ -2137,9 +2137,9 @@ func (x *OpenOffer) GetAfterLoss() uint64 {
 }
 
 // InstanceStays are the stays of one instance at a mailbox, oldest first.
-type InstanceStays struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Stays []*Stay                `protobuf:"bytes,1,rep,name=stays,proto3" json:"stays,omitempty"`
+type InstanceIntervals struct {
+	state     protoimpl.MessageState  `protogen:"open.v1"`
+	Intervals []*SubscriptionInterval `protobuf:"bytes,1,rep,name=intervals,proto3" json:"intervals,omitempty"`
 	// No message that they extend is kept for longer.
 	KeptUntil int64 `protobuf:"varint,2,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	// The latest messages that have led to these waits. The stays do not extend those.
@@ -2148,20 +2148,20 @@ type InstanceStays struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InstanceStays) Reset() {
-	*x = InstanceStays{}
+func (x *InstanceIntervals) Reset() {
+	*x = InstanceIntervals{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InstanceStays) String() string {
+func (x *InstanceIntervals) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InstanceStays) ProtoMessage() {}
+func (*InstanceIntervals) ProtoMessage() {}
 
-func (x *InstanceStays) ProtoReflect() protoreflect.Message {
+func (x *InstanceIntervals) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2173,26 +2173,26 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
-func (*InstanceStays) Descriptor() ([]byte, []int) {
+// Deprecated: Use InstanceIntervals.ProtoReflect.Descriptor instead.
+func (*InstanceIntervals) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *InstanceStays) GetStays() []*Stay {
+func (x *InstanceIntervals) GetIntervals() []*SubscriptionInterval {
 	if x != nil {
-		return x.Stays
+		return x.Intervals
 	}
 	return nil
 }
 
-func (x *InstanceStays) GetKeptUntil() int64 {
+func (x *InstanceIntervals) GetKeptUntil() int64 {
 	if x != nil {
 		return x.KeptUntil
 	}
 	return 0
 }
 
-func (x *InstanceStays) GetCausedBy() []uint64 {
+func (x *InstanceIntervals) GetCausedBy() []uint64 {
 	if x != nil {
 		return x.CausedBy
 	}
@@ -2200,7 +2200,7 @@ func (x *InstanceStays) GetCausedBy() []uint64 {
 }
 
 // A Stay is a time throughout which a process, or an instance, had a wait at a mailbox.
-type Stay struct {
+type SubscriptionInterval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Since int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	Until int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
@@ -2210,20 +2210,20 @@ type Stay struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Stay) Reset() {
-	*x = Stay{}
+func (x *SubscriptionInterval) Reset() {
+	*x = SubscriptionInterval{}
 	mi := &file_millrace_record_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Stay) String() string {
+func (x *SubscriptionInterval) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Stay) ProtoMessage() {}
+func (*SubscriptionInterval) ProtoMessage() {}
 
-func (x *Stay) ProtoReflect() protoreflect.Message {
+func (x *SubscriptionInterval) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2235,26 +2235,26 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
-func (*Stay) Descriptor() ([]byte, []int) {
+// Deprecated: Use SubscriptionInterval.ProtoReflect.Descriptor instead.
+func (*SubscriptionInterval) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Stay) GetSince() int64 {
+func (x *SubscriptionInterval) GetSince() int64 {
 	if x != nil {
 		return x.Since
 	}
 	return 0
 }
 
-func (x *Stay) GetUntil() int64 {
+func (x *SubscriptionInterval) GetUntil() int64 {
 	if x != nil {
 		return x.Until
 	}
 	return 0
 }
 
-func (x *Stay) GetLag() int64 {
+func (x *SubscriptionInterval) GetLag() int64 {
 	if x != nil {
 		return x.Lag
 	}
@@ -2334,7 +2334,7 @@ type Message struct {
 	// It has no time to live, and the clock may stand still. So it has expired even at the time of expires_at.
 	Momentary bool `protobuf:"varint,130,opt,name=momentary,proto3" json:"momentary,omitempty"`
 	// The latest loss since which its takers have been asked about it.
-	DoubtedAfterLoss uint64 `protobuf:"varint,86,opt,name=doubted_after_loss,json=doubtedAfterLoss,proto3" json:"doubted_after_loss,omitempty"`
+	CheckedAfterLoss uint64 `protobuf:"varint,86,opt,name=checked_after_loss,json=checkedAfterLoss,proto3" json:"checked_after_loss,omitempty"`
 	// One of them has lost it, and it has not been renewed since.
 	LostByTaker bool `protobuf:"varint,87,opt,name=lost_by_taker,json=lostByTaker,proto3" json:"lost_by_taker,omitempty"`
 	// A repeat has been told to publish a copy, which lasts until then. So does this id, which leads the next repeat there.
@@ -2464,9 +2464,9 @@ func (x *Message) GetMomentary() bool {
 	return false
 }
 
-func (x *Message) GetDoubtedAfterLoss() uint64 {
+func (x *Message) GetCheckedAfterLoss() uint64 {
 	if x != nil {
-		return x.DoubtedAfterLoss
+		return x.CheckedAfterLoss
 	}
 	return 0
 }
@@ -2551,11 +2551,11 @@ var File_millrace_record_v1_message_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/message.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\x1a\x15millrace/v1/api.proto\"Q\n" +
-	"\aTakings\x12.\n" +
-	"\x04list\x18\x01 \x03(\v2\x1a.millrace.record.v1.TakingR\x04list\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd4\x01\n" +
-	"\x06Taking\x12\x18\n" +
+	" millrace/record/v1/message.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\x1a\x15millrace/v1/api.proto\"a\n" +
+	"\x0fDeliveryRecords\x126\n" +
+	"\x04list\x18\x01 \x03(\v2\".millrace.record.v1.DeliveryRecordR\x04list\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xdc\x01\n" +
+	"\x0eDeliveryRecord\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x121\n" +
 	"\bdelivery\x18\x02 \x01(\v2\x15.millrace.v1.DeliveryR\bdelivery\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12'\n" +
@@ -2570,9 +2570,9 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05lasts\x18\x05 \x01(\x03R\x05lasts\x12\x1a\n" +
-	"\binstance\x18\x06 \x01(\x06R\binstance\"\x9a\x02\n" +
-	"\vUnconfirmed\x12/\n" +
-	"\x05cause\x18\x01 \x01(\v2\x19.millrace.record.v1.CauseR\x05cause\x12,\n" +
+	"\binstance\x18\x06 \x01(\x06R\binstance\"\xa4\x02\n" +
+	"\vUnconfirmed\x129\n" +
+	"\x06causal\x18\x01 \x01(\v2!.millrace.record.v1.CausalContextR\x06causal\x12,\n" +
 	"\x04owed\x18\x02 \x01(\v2\x18.millrace.record.v1.OwedR\x04owed\x12\x17\n" +
 	"\aowed_at\x18\x03 \x01(\x03R\x06owedAt\x12\x14\n" +
 	"\x05noted\x18\x05 \x01(\bR\x05noted\x12\x19\n" +
@@ -2581,19 +2581,19 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x0eblocks_through\x18\b \x01(\x03R\rblocksThrough\x12\x1b\n" +
 	"\tlisted_at\x18\n" +
 	" \x01(\fR\blistedAtJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
-	"\"\x96\x01\n" +
+	"\"\x9a\x01\n" +
 	"\x04Owed\x12\x1b\n" +
 	"\tstored_at\x18\x01 \x01(\x03R\bstoredAt\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12\x1a\n" +
-	"\bconsumer\x18\x03 \x01(\x06R\bconsumer\x12!\n" +
-	"\foffer_serial\x18\x04 \x01(\x04R\vofferSerial\x12\x18\n" +
+	"\bconsumer\x18\x03 \x01(\x06R\bconsumer\x12%\n" +
+	"\x0eattempt_serial\x18\x04 \x01(\x04R\rattemptSerial\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\"w\n" +
 	"\fMessageStart\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\x04R\n" +
 	"definition\x125\n" +
-	"\amessage\x18\x03 \x01(\v2\x1b.millrace.record.v1.MessageR\amessage\"\xf1\x03\n" +
+	"\amessage\x18\x03 \x01(\v2\x1b.millrace.record.v1.MessageR\amessage\"\x81\x04\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -2609,11 +2609,11 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	" \x01(\bR\x04once\x12 \n" +
 	"\vfrom_serial\x18\x82\x01 \x01(\x04R\n" +
 	"fromSerial\x12\x1a\n" +
-	"\blateness\x18\x05 \x01(\x03R\blateness\x12,\n" +
-	"\x04away\x18\x06 \x01(\v2\x18.millrace.record.v1.StayR\x04away\x12\x14\n" +
+	"\blateness\x18\x05 \x01(\x03R\blateness\x12<\n" +
+	"\x04away\x18\x06 \x01(\v2(.millrace.record.v1.SubscriptionIntervalR\x04away\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tcaused_by\x18\v \x03(\x06R\bcausedBy\x12\x1c\n" +
-	"\tseniority\x18( \x01(\x03R\tseniority\"\xcc\x05\n" +
+	"\tseniority\x18( \x01(\x03R\tseniority\"\xd1\x05\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -2633,10 +2633,10 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x0epassed_through\x188 \x01(\x04R\rpassedThrough\x12(\n" +
 	"\x10left_for_sibling\x189 \x01(\bR\x0eleftForSibling\x12%\n" +
 	"\x0epassed_earlier\x18: \x01(\x04R\rpassedEarlier\x12\x16\n" +
-	"\x06parked\x18\r \x01(\bR\x06parked\x12#\n" +
-	"\rasking_family\x18\x0e \x01(\x06R\faskingFamily\x12\x10\n" +
+	"\x06parked\x18\r \x01(\bR\x06parked\x12(\n" +
+	"\x10asking_call_tree\x18\x0e \x01(\x06R\x0easkingCallTree\x12\x10\n" +
 	"\x03lag\x18( \x01(\x03R\x03lagJ\x04\b\n" +
-	"\x10\v\"\x8d\x06\n" +
+	"\x10\v\"\xab\x06\n" +
 	"\n" +
 	"WaitRecord\x12\x12\n" +
 	"\x04took\x18\x06 \x01(\x06R\x04took\x12%\n" +
@@ -2648,20 +2648,20 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x0epassed_earlier\x18: \x01(\x04R\rpassedEarlier\x12\x16\n" +
 	"\x06parked\x18\r \x01(\bR\x06parked\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18V \x01(\x04R\tafterLoss\x12D\n" +
-	"\x10before_migration\x18W \x01(\v2\x19.millrace.record.v1.CauseR\x0fbeforeMigration\x12&\n" +
+	"after_loss\x18V \x01(\x04R\tafterLoss\x12L\n" +
+	"\x10before_migration\x18W \x01(\v2!.millrace.record.v1.CausalContextR\x0fbeforeMigration\x12&\n" +
 	"\x0ererouted_since\x18\xac\x02 \x01(\x03R\rreroutedSince\x12\x1a\n" +
-	"\blateness\x18\x0e \x01(\x03R\blateness\x12,\n" +
-	"\x04away\x18\x0f \x01(\v2\x18.millrace.record.v1.StayR\x04away\x12\x14\n" +
+	"\blateness\x18\x0e \x01(\x03R\blateness\x12<\n" +
+	"\x04away\x18\x0f \x01(\v2(.millrace.record.v1.SubscriptionIntervalR\x04away\x12\x14\n" +
 	"\x05epoch\x18\x10 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tcaused_by\x18\x12 \x03(\x06R\bcausedBy\x12\x1f\n" +
 	"\vfrom_serial\x18\x13 \x01(\x04R\n" +
-	"fromSerial\x128\n" +
-	"\asignals\x18\x14 \x03(\v2\x1e.millrace.record.v1.PastSignalR\asignals\x12:\n" +
-	"\bunlisted\x18\x15 \x01(\v2\x1e.millrace.record.v1.PastSignalR\bunlisted\x12\x12\n" +
+	"fromSerial\x12;\n" +
+	"\asignals\x18\x14 \x03(\v2!.millrace.record.v1.HistorySignalR\asignals\x12=\n" +
+	"\bunlisted\x18\x15 \x01(\v2!.millrace.record.v1.HistorySignalR\bunlisted\x12\x12\n" +
 	"\x04path\x18\x11 \x01(\fR\x04path\x12!\n" +
-	"\ffirst_passed\x18; \x01(\x06R\vfirstPassedJ\x04\b\x01\x10\x06J\x04\b\t\x10\fJ\x04\bX\x10Y\"\xd7\x04\n" +
-	"\x05Offer\x12\x12\n" +
+	"\ffirst_passed\x18; \x01(\x06R\vfirstPassedJ\x04\b\x01\x10\x06J\x04\b\t\x10\fJ\x04\bX\x10Y\"\xee\x04\n" +
+	"\x0fDeliveryAttempt\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
 	"\n" +
@@ -2676,8 +2676,8 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x16\n" +
 	"\x06serial\x18\f \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tstored_at\x18\r \x01(\x03R\bstoredAt\x12\x1b\n" +
-	"\theld_from\x18\x0e \x01(\x04R\bheldFrom\x12%\n" +
+	"\tstored_at\x18\r \x01(\x03R\bstoredAt\x12(\n" +
+	"\x10ack_delayed_from\x18\x0e \x01(\x04R\x0eackDelayedFrom\x12%\n" +
 	"\x0ehanded_through\x18\x0f \x01(\x04R\rhandedThrough\x12'\n" +
 	"\x10has_time_to_live\x18\x10 \x01(\bR\rhasTimeToLive\x12#\n" +
 	"\rstored_serial\x18\x11 \x01(\x04R\fstoredSerialJ\x04\b\n" +
@@ -2696,8 +2696,8 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05sinceJ\x04\b\x06\x10\a\"\xf6\x02\n" +
-	"\aMailbox\x12\x1e\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05sinceJ\x04\b\x06\x10\a\"\x80\x03\n" +
+	"\x11CorrelationBuffer\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12;\n" +
@@ -2723,7 +2723,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
 	"timeToLive\x12#\n" +
 	"\rstored_serial\x18\t \x01(\x04R\fstoredSerialJ\x04\b\n" +
-	"\x10\v\"\xd1\f\n" +
+	"\x10\v\"\xc7\r\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -2732,30 +2732,30 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\x12.\n" +
 	"\x05skips\x18\x05 \x03(\v2\x18.millrace.record.v1.SkipR\x05skips\x12?\n" +
 	"\n" +
-	"offered_to\x18\x06 \x01(\v2 .millrace.record.v1.SubscriptionR\tofferedTo\x12'\n" +
-	"\x0foffered_message\x18\a \x01(\x06R\x0eofferedMessage\x12)\n" +
-	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12!\n" +
-	"\foffer_serial\x18\x1b \x01(\x04R\vofferSerial\x12'\n" +
-	"\x0foffered_through\x18\x1c \x01(\x04R\x0eofferedThrough\x12#\n" +
-	"\roffer_awaited\x18\x1a \x01(\bR\fofferAwaited\x12,\n" +
-	"\x12offered_after_loss\x18V \x01(\x04R\x10offeredAfterLoss\x12\x18\n" +
+	"attempt_to\x18\x06 \x01(\v2 .millrace.record.v1.SubscriptionR\tattemptTo\x12'\n" +
+	"\x0fattempt_message\x18\a \x01(\x06R\x0eattemptMessage\x12)\n" +
+	"\x10attempt_position\x18\b \x01(\x04R\x0fattemptPosition\x12%\n" +
+	"\x0eattempt_serial\x18\x1b \x01(\x04R\rattemptSerial\x12'\n" +
+	"\x0fattempt_through\x18\x1c \x01(\x04R\x0eattemptThrough\x12'\n" +
+	"\x0fattempt_awaited\x18\x1a \x01(\bR\x0eattemptAwaited\x12,\n" +
+	"\x12attempt_after_loss\x18V \x01(\x04R\x10attemptAfterLoss\x12\x18\n" +
 	"\astarted\x18\t \x01(\x06R\astarted\x12(\n" +
 	"\x10started_ended_at\x18\n" +
 	" \x01(\x03R\x0estartedEndedAt\x121\n" +
-	"\x14started_ended_serial\x18\x82\x01 \x01(\x04R\x12startedEndedSerial\x12H\n" +
-	"\x12started_ended_past\x18\x84\x01 \x01(\v2\x19.millrace.record.v1.CauseR\x10startedEndedPast\x12\x1e\n" +
+	"\x14started_ended_serial\x18\x82\x01 \x01(\x04R\x12startedEndedSerial\x12V\n" +
+	"\x15started_ended_history\x18\x84\x01 \x01(\v2!.millrace.record.v1.CausalContextR\x13startedEndedHistory\x12\x1e\n" +
 	"\n" +
 	"max_leeway\x18\x85\x01 \x01(\x12R\tmaxLeeway\x12\x1c\n" +
 	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
 	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12'\n" +
 	"\x0fovertakes_until\x18\x1f \x01(\x03R\x0eovertakesUntil\x12\"\n" +
-	"\rleft_for_wait\x188 \x01(\x04R\vleftForWait\x12\x1b\n" +
-	"\theld_from\x18\x0f \x01(\x04R\bheldFrom\x12%\n" +
+	"\rleft_for_wait\x188 \x01(\x04R\vleftForWait\x12(\n" +
+	"\x10ack_delayed_from\x18\x0f \x01(\x04R\x0eackDelayedFrom\x12%\n" +
 	"\x0ehanded_through\x18I \x01(\x04R\rhandedThrough\x12%\n" +
-	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12.\n" +
-	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x124\n" +
-	"\brefusals\x18( \x03(\v2\x18.millrace.record.v1.StayR\brefusals\x122\n" +
-	"\areaches\x18) \x03(\v2\x18.millrace.record.v1.StayR\areaches\x12\x1f\n" +
+	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12F\n" +
+	"\tintervals\x18\x16 \x03(\v2(.millrace.record.v1.SubscriptionIntervalR\tintervals\x12D\n" +
+	"\brefusals\x18( \x03(\v2(.millrace.record.v1.SubscriptionIntervalR\brefusals\x12B\n" +
+	"\areaches\x18) \x03(\v2(.millrace.record.v1.SubscriptionIntervalR\areaches\x12\x1f\n" +
 	"\vreturned_at\x18* \x01(\x03R\n" +
 	"returnedAt\x12\x17\n" +
 	"\atook_at\x18< \x01(\x03R\x06tookAt\x12\x12\n" +
@@ -2767,27 +2767,26 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\tsearching\x18, \x01(\bR\tsearching\x12'\n" +
 	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThrough\x12.\n" +
 	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAt\x12\x16\n" +
-	"\x06parked\x18\x1d \x01(\x04R\x06parked\x125\n" +
-	"\x06beside\x18F \x03(\v2\x1d.millrace.record.v1.OpenOfferR\x06beside\x12%\n" +
-	"\x0ebeside_through\x18G \x01(\x04R\rbesideThrough\x12\x1f\n" +
+	"\x06parked\x18\x1d \x01(\x04R\x06parked\x12B\n" +
+	"\tpipelined\x18F \x03(\v2$.millrace.record.v1.PipelinedAttemptR\tpipelined\x12+\n" +
+	"\x11pipelined_through\x18G \x01(\x04R\x10pipelinedThrough\x12\x1f\n" +
 	"\vleft_behind\x18H \x01(\bR\n" +
-	"leftBehind\x12\x1d\n" +
-	"\n" +
-	"offered_at\x18K \x01(\x03R\tofferedAt\x12%\n" +
-	"\x0eoffer_withheld\x18L \x01(\bR\rofferWithheldJ\x04\b\x12\x10\x16\"\xaa\x01\n" +
-	"\tOpenOffer\x120\n" +
+	"leftBehind\x12!\n" +
+	"\fattempted_at\x18K \x01(\x03R\vattemptedAt\x12)\n" +
+	"\x10attempt_withheld\x18L \x01(\bR\x0fattemptWithheldJ\x04\b\x12\x10\x16\"\xb1\x01\n" +
+	"\x10PipelinedAttempt\x120\n" +
 	"\x02to\x18\x01 \x01(\v2 .millrace.record.v1.SubscriptionR\x02to\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18\x05 \x01(\x04R\tafterLoss\"{\n" +
-	"\rInstanceStays\x12.\n" +
-	"\x05stays\x18\x01 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12\x1d\n" +
+	"after_loss\x18\x05 \x01(\x04R\tafterLoss\"\x97\x01\n" +
+	"\x11InstanceIntervals\x12F\n" +
+	"\tintervals\x18\x01 \x03(\v2(.millrace.record.v1.SubscriptionIntervalR\tintervals\x12\x1d\n" +
 	"\n" +
 	"kept_until\x18\x02 \x01(\x03R\tkeptUntil\x12\x1b\n" +
-	"\tcaused_by\x18\x03 \x03(\x06R\bcausedBy\"D\n" +
-	"\x04Stay\x12\x14\n" +
+	"\tcaused_by\x18\x03 \x03(\x06R\bcausedBy\"T\n" +
+	"\x14SubscriptionInterval\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x10\n" +
 	"\x03lag\x18\x03 \x01(\x03R\x03lag\"2\n" +
@@ -2812,7 +2811,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12%\n" +
 	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\x12\x1d\n" +
 	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\x12,\n" +
-	"\x12doubted_after_loss\x18V \x01(\x04R\x10doubtedAfterLoss\x12\"\n" +
+	"\x12checked_after_loss\x18V \x01(\x04R\x10checkedAfterLoss\x12\"\n" +
 	"\rlost_by_taker\x18W \x01(\bR\vlostByTaker\x12!\n" +
 	"\fcopied_until\x189 \x01(\x03R\vcopiedUntilJ\x06\b\xc8\x01\x10\xc9\x01J\x04\b8\x109\"v\n" +
 	"\n" +
@@ -2837,8 +2836,8 @@ func file_millrace_record_v1_message_proto_rawDescGZIP() []byte {
 
 var file_millrace_record_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_millrace_record_v1_message_proto_goTypes = []any{
-	(*Takings)(nil),              // 0: millrace.record.v1.Takings
-	(*Taking)(nil),               // 1: millrace.record.v1.Taking
+	(*DeliveryRecords)(nil),      // 0: millrace.record.v1.DeliveryRecords
+	(*DeliveryRecord)(nil),       // 1: millrace.record.v1.DeliveryRecord
 	(*Pin)(nil),                  // 2: millrace.record.v1.Pin
 	(*Unconfirmed)(nil),          // 3: millrace.record.v1.Unconfirmed
 	(*Owed)(nil),                 // 4: millrace.record.v1.Owed
@@ -2846,49 +2845,49 @@ var file_millrace_record_v1_message_proto_goTypes = []any{
 	(*Subscription)(nil),         // 6: millrace.record.v1.Subscription
 	(*SubscriptionUpdate)(nil),   // 7: millrace.record.v1.SubscriptionUpdate
 	(*WaitRecord)(nil),           // 8: millrace.record.v1.WaitRecord
-	(*Offer)(nil),                // 9: millrace.record.v1.Offer
+	(*DeliveryAttempt)(nil),      // 9: millrace.record.v1.DeliveryAttempt
 	(*FollowingMessage)(nil),     // 10: millrace.record.v1.FollowingMessage
 	(*StartedInstanceEnded)(nil), // 11: millrace.record.v1.StartedInstanceEnded
-	(*Mailbox)(nil),              // 12: millrace.record.v1.Mailbox
+	(*CorrelationBuffer)(nil),    // 12: millrace.record.v1.CorrelationBuffer
 	(*BufferedMessage)(nil),      // 13: millrace.record.v1.BufferedMessage
 	(*Consumer)(nil),             // 14: millrace.record.v1.Consumer
-	(*OpenOffer)(nil),            // 15: millrace.record.v1.OpenOffer
-	(*InstanceStays)(nil),        // 16: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                 // 17: millrace.record.v1.Stay
+	(*PipelinedAttempt)(nil),     // 15: millrace.record.v1.PipelinedAttempt
+	(*InstanceIntervals)(nil),    // 16: millrace.record.v1.InstanceIntervals
+	(*SubscriptionInterval)(nil), // 17: millrace.record.v1.SubscriptionInterval
 	(*Skip)(nil),                 // 18: millrace.record.v1.Skip
 	(*Message)(nil),              // 19: millrace.record.v1.Message
 	(*TakenInput)(nil),           // 20: millrace.record.v1.TakenInput
 	(*api.Delivery)(nil),         // 21: millrace.v1.Delivery
-	(*Cause)(nil),                // 22: millrace.record.v1.Cause
-	(*PastSignal)(nil),           // 23: millrace.record.v1.PastSignal
+	(*CausalContext)(nil),        // 22: millrace.record.v1.CausalContext
+	(*HistorySignal)(nil),        // 23: millrace.record.v1.HistorySignal
 }
 var file_millrace_record_v1_message_proto_depIdxs = []int32{
-	1,  // 0: millrace.record.v1.Takings.list:type_name -> millrace.record.v1.Taking
-	21, // 1: millrace.record.v1.Taking.delivery:type_name -> millrace.v1.Delivery
-	22, // 2: millrace.record.v1.Unconfirmed.cause:type_name -> millrace.record.v1.Cause
+	1,  // 0: millrace.record.v1.DeliveryRecords.list:type_name -> millrace.record.v1.DeliveryRecord
+	21, // 1: millrace.record.v1.DeliveryRecord.delivery:type_name -> millrace.v1.Delivery
+	22, // 2: millrace.record.v1.Unconfirmed.causal:type_name -> millrace.record.v1.CausalContext
 	4,  // 3: millrace.record.v1.Unconfirmed.owed:type_name -> millrace.record.v1.Owed
 	19, // 4: millrace.record.v1.MessageStart.message:type_name -> millrace.record.v1.Message
-	17, // 5: millrace.record.v1.Subscription.away:type_name -> millrace.record.v1.Stay
+	17, // 5: millrace.record.v1.Subscription.away:type_name -> millrace.record.v1.SubscriptionInterval
 	6,  // 6: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
 	6,  // 7: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	22, // 8: millrace.record.v1.WaitRecord.before_migration:type_name -> millrace.record.v1.Cause
-	17, // 9: millrace.record.v1.WaitRecord.away:type_name -> millrace.record.v1.Stay
-	23, // 10: millrace.record.v1.WaitRecord.signals:type_name -> millrace.record.v1.PastSignal
-	23, // 11: millrace.record.v1.WaitRecord.unlisted:type_name -> millrace.record.v1.PastSignal
-	6,  // 12: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	10, // 13: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	13, // 14: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	14, // 15: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	22, // 8: millrace.record.v1.WaitRecord.before_migration:type_name -> millrace.record.v1.CausalContext
+	17, // 9: millrace.record.v1.WaitRecord.away:type_name -> millrace.record.v1.SubscriptionInterval
+	23, // 10: millrace.record.v1.WaitRecord.signals:type_name -> millrace.record.v1.HistorySignal
+	23, // 11: millrace.record.v1.WaitRecord.unlisted:type_name -> millrace.record.v1.HistorySignal
+	6,  // 12: millrace.record.v1.DeliveryAttempt.subscription:type_name -> millrace.record.v1.Subscription
+	10, // 13: millrace.record.v1.DeliveryAttempt.following:type_name -> millrace.record.v1.FollowingMessage
+	13, // 14: millrace.record.v1.CorrelationBuffer.newest:type_name -> millrace.record.v1.BufferedMessage
+	14, // 15: millrace.record.v1.CorrelationBuffer.consumers:type_name -> millrace.record.v1.Consumer
 	6,  // 16: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
 	18, // 17: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	6,  // 18: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	22, // 19: millrace.record.v1.Consumer.started_ended_past:type_name -> millrace.record.v1.Cause
-	17, // 20: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	17, // 21: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
-	17, // 22: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
-	15, // 23: millrace.record.v1.Consumer.beside:type_name -> millrace.record.v1.OpenOffer
-	6,  // 24: millrace.record.v1.OpenOffer.to:type_name -> millrace.record.v1.Subscription
-	17, // 25: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	6,  // 18: millrace.record.v1.Consumer.attempt_to:type_name -> millrace.record.v1.Subscription
+	22, // 19: millrace.record.v1.Consumer.started_ended_history:type_name -> millrace.record.v1.CausalContext
+	17, // 20: millrace.record.v1.Consumer.intervals:type_name -> millrace.record.v1.SubscriptionInterval
+	17, // 21: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.SubscriptionInterval
+	17, // 22: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.SubscriptionInterval
+	15, // 23: millrace.record.v1.Consumer.pipelined:type_name -> millrace.record.v1.PipelinedAttempt
+	6,  // 24: millrace.record.v1.PipelinedAttempt.to:type_name -> millrace.record.v1.Subscription
+	17, // 25: millrace.record.v1.InstanceIntervals.intervals:type_name -> millrace.record.v1.SubscriptionInterval
 	21, // 26: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type

@@ -20,7 +20,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Takings) MarshalVT() (dAtA []byte, err error) {
+func (m *DeliveryRecords) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -33,12 +33,12 @@ func (m *Takings) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Takings) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DeliveryRecords) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Takings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DeliveryRecords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -72,7 +72,7 @@ func (m *Takings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Taking) MarshalVT() (dAtA []byte, err error) {
+func (m *DeliveryRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -85,12 +85,12 @@ func (m *Taking) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Taking) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DeliveryRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Taking) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DeliveryRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -294,8 +294,8 @@ func (m *Unconfirmed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Cause != nil {
-		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Causal != nil {
+		size, err := m.Causal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -347,8 +347,8 @@ func (m *Owed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.OfferSerial != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferSerial))
+	if m.AttemptSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptSerial))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -658,9 +658,9 @@ func (m *SubscriptionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.AskingFamily != 0 {
+	if m.AskingCallTree != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AskingFamily))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AskingCallTree))
 		i--
 		dAtA[i] = 0x71
 	}
@@ -961,7 +961,7 @@ func (m *WaitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Offer) MarshalVT() (dAtA []byte, err error) {
+func (m *DeliveryAttempt) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -974,12 +974,12 @@ func (m *Offer) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Offer) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DeliveryAttempt) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DeliveryAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1022,8 +1022,8 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.HeldFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldFrom))
+	if m.AckDelayedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AckDelayedFrom))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -1247,7 +1247,7 @@ func (m *StartedInstanceEnded) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
-func (m *Mailbox) MarshalVT() (dAtA []byte, err error) {
+func (m *CorrelationBuffer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1260,12 +1260,12 @@ func (m *Mailbox) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Mailbox) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CorrelationBuffer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CorrelationBuffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1480,8 +1480,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.StartedEndedPast != nil {
-		size, err := m.StartedEndedPast.MarshalToSizedBufferVT(dAtA[:i])
+	if m.StartedEndedHistory != nil {
+		size, err := m.StartedEndedHistory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1499,16 +1499,16 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.OfferedAfterLoss != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedAfterLoss))
+	if m.AttemptAfterLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptAfterLoss))
 		i--
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.OfferWithheld {
+	if m.AttemptWithheld {
 		i--
-		if m.OfferWithheld {
+		if m.AttemptWithheld {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1518,8 +1518,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.OfferedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedAt))
+	if m.AttemptedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptedAt))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -1544,16 +1544,16 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.BesideThrough != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BesideThrough))
+	if m.PipelinedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PipelinedThrough))
 		i--
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
 	}
-	if len(m.Beside) > 0 {
-		for iNdEx := len(m.Beside) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Beside[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Pipelined) > 0 {
+		for iNdEx := len(m.Pipelined) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Pipelined[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1663,23 +1663,23 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.OfferedThrough != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedThrough))
+	if m.AttemptThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptThrough))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.OfferSerial != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferSerial))
+	if m.AttemptSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptSerial))
 		i--
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.OfferAwaited {
+	if m.AttemptAwaited {
 		i--
-		if m.OfferAwaited {
+		if m.AttemptAwaited {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1703,9 +1703,9 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if len(m.Stays) > 0 {
-		for iNdEx := len(m.Stays) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Stays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Intervals) > 0 {
+		for iNdEx := len(m.Intervals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Intervals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1724,8 +1724,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.HeldFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldFrom))
+	if m.AckDelayedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AckDelayedFrom))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -1755,19 +1755,19 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x49
 	}
-	if m.OfferedPosition != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedPosition))
+	if m.AttemptPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptPosition))
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.OfferedMessage != 0 {
+	if m.AttemptMessage != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OfferedMessage))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttemptMessage))
 		i--
 		dAtA[i] = 0x39
 	}
-	if m.OfferedTo != nil {
-		size, err := m.OfferedTo.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AttemptTo != nil {
+		size, err := m.AttemptTo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1818,7 +1818,7 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *OpenOffer) MarshalVT() (dAtA []byte, err error) {
+func (m *PipelinedAttempt) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1831,12 +1831,12 @@ func (m *OpenOffer) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *OpenOffer) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PipelinedAttempt) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *OpenOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PipelinedAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1882,7 +1882,7 @@ func (m *OpenOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *InstanceStays) MarshalVT() (dAtA []byte, err error) {
+func (m *InstanceIntervals) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1895,12 +1895,12 @@ func (m *InstanceStays) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *InstanceStays) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InstanceIntervals) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *InstanceStays) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InstanceIntervals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1926,9 +1926,9 @@ func (m *InstanceStays) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Stays) > 0 {
-		for iNdEx := len(m.Stays) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Stays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Intervals) > 0 {
+		for iNdEx := len(m.Intervals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Intervals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1941,7 +1941,7 @@ func (m *InstanceStays) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Stay) MarshalVT() (dAtA []byte, err error) {
+func (m *SubscriptionInterval) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1954,12 +1954,12 @@ func (m *Stay) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Stay) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SubscriptionInterval) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Stay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SubscriptionInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2098,8 +2098,8 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.DoubtedAfterLoss != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedAfterLoss))
+	if m.CheckedAfterLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedAfterLoss))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -2253,7 +2253,7 @@ func (m *TakenInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Takings) SizeVT() (n int) {
+func (m *DeliveryRecords) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2273,7 +2273,7 @@ func (m *Takings) SizeVT() (n int) {
 	return n
 }
 
-func (m *Taking) SizeVT() (n int) {
+func (m *DeliveryRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2342,8 +2342,8 @@ func (m *Unconfirmed) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Cause != nil {
-		l = m.Cause.SizeVT()
+	if m.Causal != nil {
+		l = m.Causal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Owed != nil {
@@ -2388,8 +2388,8 @@ func (m *Owed) SizeVT() (n int) {
 	if m.Consumer != 0 {
 		n += 9
 	}
-	if m.OfferSerial != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfferSerial))
+	if m.AttemptSerial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptSerial))
 	}
 	if m.Stalled {
 		n += 2
@@ -2527,7 +2527,7 @@ func (m *SubscriptionUpdate) SizeVT() (n int) {
 	if m.Parked {
 		n += 2
 	}
-	if m.AskingFamily != 0 {
+	if m.AskingCallTree != 0 {
 		n += 9
 	}
 	l = len(m.SuccessorProcessId)
@@ -2630,7 +2630,7 @@ func (m *WaitRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *Offer) SizeVT() (n int) {
+func (m *DeliveryAttempt) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2677,8 +2677,8 @@ func (m *Offer) SizeVT() (n int) {
 	if m.StoredAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredAt))
 	}
-	if m.HeldFrom != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldFrom))
+	if m.AckDelayedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AckDelayedFrom))
 	}
 	if m.HandedThrough != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandedThrough))
@@ -2753,7 +2753,7 @@ func (m *StartedInstanceEnded) SizeVT() (n int) {
 	return n
 }
 
-func (m *Mailbox) SizeVT() (n int) {
+func (m *CorrelationBuffer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2861,15 +2861,15 @@ func (m *Consumer) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.OfferedTo != nil {
-		l = m.OfferedTo.SizeVT()
+	if m.AttemptTo != nil {
+		l = m.AttemptTo.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.OfferedMessage != 0 {
+	if m.AttemptMessage != 0 {
 		n += 9
 	}
-	if m.OfferedPosition != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfferedPosition))
+	if m.AttemptPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptPosition))
 	}
 	if m.Started != 0 {
 		n += 9
@@ -2883,14 +2883,14 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.StartCursor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCursor))
 	}
-	if m.HeldFrom != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldFrom))
+	if m.AckDelayedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AckDelayedFrom))
 	}
 	if m.LastFollowing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastFollowing))
 	}
-	if len(m.Stays) > 0 {
-		for _, e := range m.Stays {
+	if len(m.Intervals) > 0 {
+		for _, e := range m.Intervals {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2901,14 +2901,14 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.SkippedExtendedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedExtendedAt))
 	}
-	if m.OfferAwaited {
+	if m.AttemptAwaited {
 		n += 3
 	}
-	if m.OfferSerial != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferSerial))
+	if m.AttemptSerial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptSerial))
 	}
-	if m.OfferedThrough != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedThrough))
+	if m.AttemptThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptThrough))
 	}
 	if m.Parked != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Parked))
@@ -2950,14 +2950,14 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.RefusedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedAt))
 	}
-	if len(m.Beside) > 0 {
-		for _, e := range m.Beside {
+	if len(m.Pipelined) > 0 {
+		for _, e := range m.Pipelined {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.BesideThrough != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BesideThrough))
+	if m.PipelinedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PipelinedThrough))
 	}
 	if m.LeftBehind {
 		n += 3
@@ -2965,20 +2965,20 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.HandedThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HandedThrough))
 	}
-	if m.OfferedAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedAt))
+	if m.AttemptedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptedAt))
 	}
-	if m.OfferWithheld {
+	if m.AttemptWithheld {
 		n += 3
 	}
-	if m.OfferedAfterLoss != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedAfterLoss))
+	if m.AttemptAfterLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptAfterLoss))
 	}
 	if m.StartedEndedSerial != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedEndedSerial))
 	}
-	if m.StartedEndedPast != nil {
-		l = m.StartedEndedPast.SizeVT()
+	if m.StartedEndedHistory != nil {
+		l = m.StartedEndedHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MaxLeeway != 0 {
@@ -2988,7 +2988,7 @@ func (m *Consumer) SizeVT() (n int) {
 	return n
 }
 
-func (m *OpenOffer) SizeVT() (n int) {
+func (m *PipelinedAttempt) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3014,14 +3014,14 @@ func (m *OpenOffer) SizeVT() (n int) {
 	return n
 }
 
-func (m *InstanceStays) SizeVT() (n int) {
+func (m *InstanceIntervals) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Stays) > 0 {
-		for _, e := range m.Stays {
+	if len(m.Intervals) > 0 {
+		for _, e := range m.Intervals {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3036,7 +3036,7 @@ func (m *InstanceStays) SizeVT() (n int) {
 	return n
 }
 
-func (m *Stay) SizeVT() (n int) {
+func (m *SubscriptionInterval) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3124,8 +3124,8 @@ func (m *Message) SizeVT() (n int) {
 	if m.CopiedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedUntil))
 	}
-	if m.DoubtedAfterLoss != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtedAfterLoss))
+	if m.CheckedAfterLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedAfterLoss))
 	}
 	if m.LostByTaker {
 		n += 3
@@ -3159,7 +3159,7 @@ func (m *TakenInput) SizeVT() (n int) {
 	return n
 }
 
-func (m *Takings) UnmarshalVT(dAtA []byte) error {
+func (m *DeliveryRecords) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3182,10 +3182,10 @@ func (m *Takings) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Takings: wiretype end group for non-group")
+			return fmt.Errorf("proto: DeliveryRecords: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Takings: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DeliveryRecords: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3217,7 +3217,7 @@ func (m *Takings) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.List = append(m.List, &Taking{})
+			m.List = append(m.List, &DeliveryRecord{})
 			if err := m.List[len(m.List)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3278,7 +3278,7 @@ func (m *Takings) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Taking) UnmarshalVT(dAtA []byte) error {
+func (m *DeliveryRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3301,10 +3301,10 @@ func (m *Taking) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Taking: wiretype end group for non-group")
+			return fmt.Errorf("proto: DeliveryRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Taking: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DeliveryRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3716,7 +3716,7 @@ func (m *Unconfirmed) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Causal", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3743,10 +3743,10 @@ func (m *Unconfirmed) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Cause == nil {
-				m.Cause = &Cause{}
+			if m.Causal == nil {
+				m.Causal = &CausalContext{}
 			}
-			if err := m.Cause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Causal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4008,9 +4008,9 @@ func (m *Owed) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferSerial", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptSerial", wireType)
 			}
-			m.OfferSerial = 0
+			m.AttemptSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4020,7 +4020,7 @@ func (m *Owed) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OfferSerial |= uint64(b&0x7F) << shift
+				m.AttemptSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4328,7 +4328,7 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Away == nil {
-				m.Away = &Stay{}
+				m.Away = &SubscriptionInterval{}
 			}
 			if err := m.Away.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4944,13 +4944,13 @@ func (m *SubscriptionUpdate) UnmarshalVT(dAtA []byte) error {
 			m.Parked = bool(v != 0)
 		case 14:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskingFamily", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AskingCallTree", wireType)
 			}
-			m.AskingFamily = 0
+			m.AskingCallTree = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AskingFamily = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AskingCallTree = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 20:
 			if wireType != 2 {
@@ -5300,7 +5300,7 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Away == nil {
-				m.Away = &Stay{}
+				m.Away = &SubscriptionInterval{}
 			}
 			if err := m.Away.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5459,7 +5459,7 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Signals = append(m.Signals, &PastSignal{})
+			m.Signals = append(m.Signals, &HistorySignal{})
 			if err := m.Signals[len(m.Signals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5494,7 +5494,7 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Unlisted == nil {
-				m.Unlisted = &PastSignal{}
+				m.Unlisted = &HistorySignal{}
 			}
 			if err := m.Unlisted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5617,7 +5617,7 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.BeforeMigration == nil {
-				m.BeforeMigration = &Cause{}
+				m.BeforeMigration = &CausalContext{}
 			}
 			if err := m.BeforeMigration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5664,7 +5664,7 @@ func (m *WaitRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Offer) UnmarshalVT(dAtA []byte) error {
+func (m *DeliveryAttempt) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5687,10 +5687,10 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Offer: wiretype end group for non-group")
+			return fmt.Errorf("proto: DeliveryAttempt: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Offer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DeliveryAttempt: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5980,9 +5980,9 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeldFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AckDelayedFrom", wireType)
 			}
-			m.HeldFrom = 0
+			m.AckDelayedFrom = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5992,7 +5992,7 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HeldFrom |= uint64(b&0x7F) << shift
+				m.AckDelayedFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6442,7 +6442,7 @@ func (m *StartedInstanceEnded) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
+func (m *CorrelationBuffer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6465,10 +6465,10 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mailbox: wiretype end group for non-group")
+			return fmt.Errorf("proto: CorrelationBuffer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mailbox: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CorrelationBuffer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7096,7 +7096,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferedTo", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptTo", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7123,28 +7123,28 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.OfferedTo == nil {
-				m.OfferedTo = &Subscription{}
+			if m.AttemptTo == nil {
+				m.AttemptTo = &Subscription{}
 			}
-			if err := m.OfferedTo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AttemptTo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferedMessage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptMessage", wireType)
 			}
-			m.OfferedMessage = 0
+			m.AttemptMessage = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OfferedMessage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AttemptMessage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferedPosition", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptPosition", wireType)
 			}
-			m.OfferedPosition = 0
+			m.AttemptPosition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7154,7 +7154,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OfferedPosition |= uint64(b&0x7F) << shift
+				m.AttemptPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7229,9 +7229,9 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeldFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AckDelayedFrom", wireType)
 			}
-			m.HeldFrom = 0
+			m.AckDelayedFrom = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7241,7 +7241,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HeldFrom |= uint64(b&0x7F) << shift
+				m.AckDelayedFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7267,7 +7267,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Intervals", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7294,8 +7294,8 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stays = append(m.Stays, &Stay{})
-			if err := m.Stays[len(m.Stays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Intervals = append(m.Intervals, &SubscriptionInterval{})
+			if err := m.Intervals[len(m.Intervals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7339,7 +7339,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 26:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferAwaited", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptAwaited", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7356,12 +7356,12 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.OfferAwaited = bool(v != 0)
+			m.AttemptAwaited = bool(v != 0)
 		case 27:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferSerial", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptSerial", wireType)
 			}
-			m.OfferSerial = 0
+			m.AttemptSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7371,16 +7371,16 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OfferSerial |= uint64(b&0x7F) << shift
+				m.AttemptSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 28:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferedThrough", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptThrough", wireType)
 			}
-			m.OfferedThrough = 0
+			m.AttemptThrough = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7390,7 +7390,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OfferedThrough |= uint64(b&0x7F) << shift
+				m.AttemptThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7462,7 +7462,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Refusals = append(m.Refusals, &Stay{})
+			m.Refusals = append(m.Refusals, &SubscriptionInterval{})
 			if err := m.Refusals[len(m.Refusals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7496,7 +7496,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reaches = append(m.Reaches, &Stay{})
+			m.Reaches = append(m.Reaches, &SubscriptionInterval{})
 			if err := m.Reaches[len(m.Reaches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7652,7 +7652,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 70:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beside", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pipelined", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7679,16 +7679,16 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Beside = append(m.Beside, &OpenOffer{})
-			if err := m.Beside[len(m.Beside)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Pipelined = append(m.Pipelined, &PipelinedAttempt{})
+			if err := m.Pipelined[len(m.Pipelined)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 71:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BesideThrough", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PipelinedThrough", wireType)
 			}
-			m.BesideThrough = 0
+			m.PipelinedThrough = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7698,7 +7698,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BesideThrough |= uint64(b&0x7F) << shift
+				m.PipelinedThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7744,9 +7744,9 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 75:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferedAt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptedAt", wireType)
 			}
-			m.OfferedAt = 0
+			m.AttemptedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7756,14 +7756,14 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OfferedAt |= int64(b&0x7F) << shift
+				m.AttemptedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 76:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferWithheld", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptWithheld", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7780,12 +7780,12 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.OfferWithheld = bool(v != 0)
+			m.AttemptWithheld = bool(v != 0)
 		case 86:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfferedAfterLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptAfterLoss", wireType)
 			}
-			m.OfferedAfterLoss = 0
+			m.AttemptAfterLoss = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7795,7 +7795,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OfferedAfterLoss |= uint64(b&0x7F) << shift
+				m.AttemptAfterLoss |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7821,7 +7821,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 132:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartedEndedPast", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedEndedHistory", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7848,10 +7848,10 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.StartedEndedPast == nil {
-				m.StartedEndedPast = &Cause{}
+			if m.StartedEndedHistory == nil {
+				m.StartedEndedHistory = &CausalContext{}
 			}
-			if err := m.StartedEndedPast.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.StartedEndedHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7898,7 +7898,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *OpenOffer) UnmarshalVT(dAtA []byte) error {
+func (m *PipelinedAttempt) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7921,10 +7921,10 @@ func (m *OpenOffer) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: OpenOffer: wiretype end group for non-group")
+			return fmt.Errorf("proto: PipelinedAttempt: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OpenOffer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PipelinedAttempt: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8052,7 +8052,7 @@ func (m *OpenOffer) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *InstanceStays) UnmarshalVT(dAtA []byte) error {
+func (m *InstanceIntervals) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8075,15 +8075,15 @@ func (m *InstanceStays) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: InstanceStays: wiretype end group for non-group")
+			return fmt.Errorf("proto: InstanceIntervals: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: InstanceStays: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InstanceIntervals: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Intervals", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8110,8 +8110,8 @@ func (m *InstanceStays) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Stays = append(m.Stays, &Stay{})
-			if err := m.Stays[len(m.Stays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Intervals = append(m.Intervals, &SubscriptionInterval{})
+			if err := m.Intervals[len(m.Intervals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8208,7 +8208,7 @@ func (m *InstanceStays) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Stay) UnmarshalVT(dAtA []byte) error {
+func (m *SubscriptionInterval) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8231,10 +8231,10 @@ func (m *Stay) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Stay: wiretype end group for non-group")
+			return fmt.Errorf("proto: SubscriptionInterval: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Stay: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SubscriptionInterval: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8791,9 +8791,9 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 		case 86:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedAfterLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedAfterLoss", wireType)
 			}
-			m.DoubtedAfterLoss = 0
+			m.CheckedAfterLoss = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8803,7 +8803,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DoubtedAfterLoss |= uint64(b&0x7F) << shift
+				m.CheckedAfterLoss |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

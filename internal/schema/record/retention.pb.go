@@ -256,7 +256,7 @@ type KeptID struct {
 	// It is the message's.
 	CopiedUntil int64 `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	// The row was made from a RecalledSignal, and the fingerprint is that one's.
-	Recalled bool `protobuf:"varint,6,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	Recovered bool `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Only for a message that the shard has lost: who has had it. Its repeat is published for the other processes.
 	Survivors     []*api.Delivery `protobuf:"bytes,86,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -349,9 +349,9 @@ func (x *KeptID) GetCopiedUntil() int64 {
 	return 0
 }
 
-func (x *KeptID) GetRecalled() bool {
+func (x *KeptID) GetRecovered() bool {
 	if x != nil {
-		return x.Recalled
+		return x.Recovered
 	}
 	return false
 }
@@ -364,7 +364,7 @@ func (x *KeptID) GetSurvivors() []*api.Delivery {
 }
 
 // RecalledSignal tells the shard of a signal's name that some instances have the signal in their journals.
-type RecalledSignal struct {
+type RecoveredSignal struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -377,20 +377,20 @@ type RecalledSignal struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecalledSignal) Reset() {
-	*x = RecalledSignal{}
+func (x *RecoveredSignal) Reset() {
+	*x = RecoveredSignal{}
 	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecalledSignal) String() string {
+func (x *RecoveredSignal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecalledSignal) ProtoMessage() {}
+func (*RecoveredSignal) ProtoMessage() {}
 
-func (x *RecalledSignal) ProtoReflect() protoreflect.Message {
+func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -402,40 +402,40 @@ func (x *RecalledSignal) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecalledSignal.ProtoReflect.Descriptor instead.
-func (*RecalledSignal) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveredSignal.ProtoReflect.Descriptor instead.
+func (*RecoveredSignal) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *RecalledSignal) GetName() string {
+func (x *RecoveredSignal) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *RecalledSignal) GetRequestId() string {
+func (x *RecoveredSignal) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
 	}
 	return ""
 }
 
-func (x *RecalledSignal) GetKey() uint64 {
+func (x *RecoveredSignal) GetKey() uint64 {
 	if x != nil {
 		return x.Key
 	}
 	return 0
 }
 
-func (x *RecalledSignal) GetFingerprint() uint64 {
+func (x *RecoveredSignal) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
 	return 0
 }
 
-func (x *RecalledSignal) GetReach() *Reach {
+func (x *RecoveredSignal) GetReach() *Reach {
 	if x != nil {
 		return x.Reach
 	}
@@ -588,7 +588,7 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"definition\x18\x04 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
 	"\aearlier\x18\x05 \x01(\x04R\aearlier\x12\x18\n" +
-	"\aawaited\x18\x06 \x01(\bR\aawaitedJ\x04\b8\x109\"\xee\x02\n" +
+	"\aawaited\x18\x06 \x01(\bR\aawaitedJ\x04\b8\x109\"\xf0\x02\n" +
 	"\x06KeptID\x123\n" +
 	"\areaches\x18\x0f \x03(\v2\x19.millrace.record.v1.ReachR\areaches\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
@@ -598,10 +598,10 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"has_status\x18\x04 \x01(\bR\thasStatus\x12&\n" +
 	"\x0flast_taken_rows\x18\x05 \x03(\fR\rlastTakenRows\x12\x1c\n" +
 	"\tprocesses\x18\x0e \x03(\tR\tprocesses\x12!\n" +
-	"\fcopied_until\x189 \x01(\x03R\vcopiedUntil\x12\x1a\n" +
-	"\brecalled\x18\x06 \x01(\bR\brecalled\x123\n" +
-	"\tsurvivors\x18V \x03(\v2\x15.millrace.v1.DeliveryR\tsurvivorsJ\x04\b8\x109\"\xa8\x01\n" +
-	"\x0eRecalledSignal\x12\x12\n" +
+	"\fcopied_until\x189 \x01(\x03R\vcopiedUntil\x12\x1c\n" +
+	"\trecovered\x18\x06 \x01(\bR\trecovered\x123\n" +
+	"\tsurvivors\x18V \x03(\v2\x15.millrace.v1.DeliveryR\tsurvivorsJ\x04\b8\x109\"\xa9\x01\n" +
+	"\x0fRecoveredSignal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x10\n" +
@@ -635,7 +635,7 @@ var file_millrace_record_v1_retention_proto_goTypes = []any{
 	(*DocumentErasure)(nil), // 1: millrace.record.v1.DocumentErasure
 	(*Answer)(nil),          // 2: millrace.record.v1.Answer
 	(*KeptID)(nil),          // 3: millrace.record.v1.KeptID
-	(*RecalledSignal)(nil),  // 4: millrace.record.v1.RecalledSignal
+	(*RecoveredSignal)(nil), // 4: millrace.record.v1.RecoveredSignal
 	(*InstanceQuery)(nil),   // 5: millrace.record.v1.InstanceQuery
 	(*Settings)(nil),        // 6: millrace.record.v1.Settings
 	(*Reach)(nil),           // 7: millrace.record.v1.Reach
@@ -644,7 +644,7 @@ var file_millrace_record_v1_retention_proto_goTypes = []any{
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
 	7, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
 	8, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	7, // 2: millrace.record.v1.RecalledSignal.reach:type_name -> millrace.record.v1.Reach
+	7, // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
 	7, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type

@@ -270,9 +270,9 @@ func (m *KeptID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
-	if m.Recalled {
+	if m.Recovered {
 		i--
-		if m.Recalled {
+		if m.Recovered {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -323,7 +323,7 @@ func (m *KeptID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RecalledSignal) MarshalVT() (dAtA []byte, err error) {
+func (m *RecoveredSignal) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -336,12 +336,12 @@ func (m *RecalledSignal) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RecalledSignal) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecoveredSignal) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RecalledSignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecoveredSignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -588,7 +588,7 @@ func (m *KeptID) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Recalled {
+	if m.Recovered {
 		n += 2
 	}
 	if len(m.Processes) > 0 {
@@ -616,7 +616,7 @@ func (m *KeptID) SizeVT() (n int) {
 	return n
 }
 
-func (m *RecalledSignal) SizeVT() (n int) {
+func (m *RecoveredSignal) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1205,7 +1205,7 @@ func (m *KeptID) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recalled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovered", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1222,7 +1222,7 @@ func (m *KeptID) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Recalled = bool(v != 0)
+			m.Recovered = bool(v != 0)
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Processes", wireType)
@@ -1364,7 +1364,7 @@ func (m *KeptID) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecalledSignal) UnmarshalVT(dAtA []byte) error {
+func (m *RecoveredSignal) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1387,10 +1387,10 @@ func (m *RecalledSignal) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecalledSignal: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveredSignal: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecalledSignal: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveredSignal: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -15,9 +15,9 @@ type Scratch struct {
 
 	Envelopes     reuse.Values[Envelope]
 	Updates       reuse.Values[SubscriptionUpdate]
-	Offers        reuse.Values[Offer]
+	Attempts      reuse.Values[DeliveryAttempt]
 	Subscriptions reuse.Values[Subscription]
-	Causes        reuse.Values[Cause]
+	Causals       reuse.Values[CausalContext]
 	Inputs        reuse.Values[Input]
 	Consumers     reuse.Values[Consumer]
 	Buffered      reuse.Values[BufferedMessage]
@@ -28,9 +28,9 @@ const (
 	CommandRequest, CommandEnvelope, CommandConfirmations, CommandBundle = 1, 5, 6, 12
 
 	requestStart, requestPublish, requestCompleteJob = 3, 4, 5
-	envelopeWait, envelopeOffer, envelopeCause       = 4, 5, 14
-	mailboxNewest, mailboxConsumers                  = 2, 4
-	consumerFirst, consumerOfferedTo                 = 2, 6
+	envelopeWait, envelopeAttempt, envelopeCausal    = 4, 5, 14
+	bufferNewest, bufferConsumers                    = 2, 4
+	consumerFirst, consumerAttemptTo                 = 2, 6
 )
 
 // firstField returns the number and the size of the field at the beginning of an encoded message, and its content.
@@ -69,7 +69,7 @@ func (set fieldSet) has(number uint) bool { return set&(1<<number) != 0 }
 // DecodeEnvelope uses scratch memory only for an update or an offer. The caller may keep any other envelope.
 func (s *Scratch) DecodeEnvelope(encoded []byte) (*Envelope, error) {
 	fields := fieldsOf(encoded)
-	if !fields.has(envelopeWait) && !fields.has(envelopeOffer) {
+	if !fields.has(envelopeWait) && !fields.has(envelopeAttempt) {
 		m := new(Envelope)
 		return m, m.UnmarshalVT(encoded)
 	}
@@ -78,26 +78,26 @@ func (s *Scratch) DecodeEnvelope(encoded []byte) (*Envelope, error) {
 		m.Wait = s.Updates.Zero(s.Turn)
 		m.Wait.Subscription = s.Subscriptions.Zero(s.Turn)
 	} else {
-		m.Offer = s.Offers.Zero(s.Turn)
-		m.Offer.Subscription = s.Subscriptions.Zero(s.Turn)
+		m.DeliveryAttempt = s.Attempts.Zero(s.Turn)
+		m.DeliveryAttempt.Subscription = s.Subscriptions.Zero(s.Turn)
 	}
-	if fields.has(envelopeCause) {
-		m.Cause = s.Causes.Zero(s.Turn)
+	if fields.has(envelopeCausal) {
+		m.Causal = s.Causals.Zero(s.Turn)
 	}
 	return m, m.UnmarshalVT(encoded)
 }
 
-// DecodeMailbox decodes into an empty mailbox.
-func (s *Scratch) DecodeMailbox(encoded []byte, b *Mailbox) (err error) {
+// DecodeBuffer decodes into an empty mailbox.
+func (s *Scratch) DecodeBuffer(encoded []byte, b *CorrelationBuffer) (err error) {
 	for len(encoded) > 0 && err == nil {
 		number, size, content := firstField(encoded)
 		switch number {
-		case mailboxNewest:
+		case bufferNewest:
 			if b.Newest == nil { // A converted row has the field twice.
 				b.Newest = s.Buffered.Zero(s.Turn)
 			}
 			err = b.Newest.UnmarshalVT(content)
-		case mailboxConsumers:
+		case bufferConsumers:
 			consumer := s.consumerWith(fieldsOf(content))
 			b.Consumers = append(b.Consumers, consumer)
 			err = consumer.UnmarshalVT(content)
@@ -114,8 +114,8 @@ func (s *Scratch) consumerWith(fields fieldSet) *Consumer {
 	if fields.has(consumerFirst) {
 		consumer.First = s.Subscriptions.Zero(s.Turn)
 	}
-	if fields.has(consumerOfferedTo) {
-		consumer.OfferedTo = s.Subscriptions.Zero(s.Turn)
+	if fields.has(consumerAttemptTo) {
+		consumer.AttemptTo = s.Subscriptions.Zero(s.Turn)
 	}
 	return consumer
 }

@@ -33,8 +33,8 @@ type SignalInput struct {
 	At     int64  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	Serial uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Only in a retained signal: its effective time, and a cause that has its past if it has any.
-	From int64  `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
-	Past *Cause `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`
+	From    int64          `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	History *CausalContext `protobuf:"bytes,11,opt,name=history,proto3" json:"history,omitempty"`
 	// Set once its turn has begun: the ids of the waits that are left.
 	AfterWait   uint64 `protobuf:"varint,7,opt,name=after_wait,json=afterWait,proto3" json:"after_wait,omitempty"`
 	ThroughWait uint64 `protobuf:"varint,8,opt,name=through_wait,json=throughWait,proto3" json:"through_wait,omitempty"`
@@ -111,9 +111,9 @@ func (x *SignalInput) GetFrom() int64 {
 	return 0
 }
 
-func (x *SignalInput) GetPast() *Cause {
+func (x *SignalInput) GetHistory() *CausalContext {
 	if x != nil {
-		return x.Past
+		return x.History
 	}
 	return nil
 }
@@ -335,7 +335,7 @@ func (x *SignalLoad) GetPace() int64 {
 }
 
 // PastSignals is a page of the signals that the shard of a name has retained, and has not sent to the asker.
-type PastSignals struct {
+type EarlierSignals struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Signals []*SignalInput         `protobuf:"bytes,1,rep,name=signals,proto3" json:"signals,omitempty"`
 	// The key of the last row that it covers, if another page follows.
@@ -344,20 +344,20 @@ type PastSignals struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *PastSignals) Reset() {
-	*x = PastSignals{}
+func (x *EarlierSignals) Reset() {
+	*x = EarlierSignals{}
 	mi := &file_millrace_record_v1_signal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PastSignals) String() string {
+func (x *EarlierSignals) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PastSignals) ProtoMessage() {}
+func (*EarlierSignals) ProtoMessage() {}
 
-func (x *PastSignals) ProtoReflect() protoreflect.Message {
+func (x *EarlierSignals) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_record_v1_signal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -369,19 +369,19 @@ func (x *PastSignals) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
-func (*PastSignals) Descriptor() ([]byte, []int) {
+// Deprecated: Use EarlierSignals.ProtoReflect.Descriptor instead.
+func (*EarlierSignals) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_signal_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *PastSignals) GetSignals() []*SignalInput {
+func (x *EarlierSignals) GetSignals() []*SignalInput {
 	if x != nil {
 		return x.Signals
 	}
 	return nil
 }
 
-func (x *PastSignals) GetContinuesAfter() []byte {
+func (x *EarlierSignals) GetContinuesAfter() []byte {
 	if x != nil {
 		return x.ContinuesAfter
 	}
@@ -636,8 +636,8 @@ func (x *Signal) GetSentAt() int64 {
 
 // OwnSignal names the throw of a resumed family, whose queue cluster version 3 had wait for its answer.
 type OwnSignal struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Family uint64                 `protobuf:"fixed64,1,opt,name=family,proto3" json:"family,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	CallTree uint64                 `protobuf:"fixed64,1,opt,name=call_tree,json=callTree,proto3" json:"call_tree,omitempty"`
 	// The instance, and the event in its journal.
 	Thrower       uint64 `protobuf:"fixed64,2,opt,name=thrower,proto3" json:"thrower,omitempty"`
 	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
@@ -675,9 +675,9 @@ func (*OwnSignal) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_signal_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *OwnSignal) GetFamily() uint64 {
+func (x *OwnSignal) GetCallTree() uint64 {
 	if x != nil {
-		return x.Family
+		return x.CallTree
 	}
 	return 0
 }
@@ -1211,7 +1211,7 @@ type Broadcast struct {
 	// The instances that it started.
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
 	// Its only hold, if any, is named by the signal's key.
-	Cause *Cause `protobuf:"bytes,39,opt,name=cause,proto3" json:"cause,omitempty"`
+	Causal *CausalContext `protobuf:"bytes,39,opt,name=causal,proto3" json:"causal,omitempty"`
 	// LossRepair.latest as it was when the signal was last sent.
 	AfterLoss uint64 `protobuf:"varint,35,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Its thrower may still repeat the BroadcastRequest.
@@ -1326,9 +1326,9 @@ func (x *Broadcast) GetStarted() []uint64 {
 	return nil
 }
 
-func (x *Broadcast) GetCause() *Cause {
+func (x *Broadcast) GetCausal() *CausalContext {
 	if x != nil {
-		return x.Cause
+		return x.Causal
 	}
 	return nil
 }
@@ -1494,7 +1494,7 @@ type Fanout struct {
 	Oldest uint64 `protobuf:"varint,17,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Newest uint64 `protobuf:"varint,18,opt,name=newest,proto3" json:"newest,omitempty"`
 	// That of its signal. If it has a hold, the deliveries of each slot get one of their own.
-	Cause *Cause `protobuf:"bytes,19,opt,name=cause,proto3" json:"cause,omitempty"`
+	Causal *CausalContext `protobuf:"bytes,19,opt,name=causal,proto3" json:"causal,omitempty"`
 	// The serial of the name's last signal before this one, if the shard is sure of it.
 	Previous      uint64 `protobuf:"varint,20,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1671,9 +1671,9 @@ func (x *Fanout) GetNewest() uint64 {
 	return 0
 }
 
-func (x *Fanout) GetCause() *Cause {
+func (x *Fanout) GetCausal() *CausalContext {
 	if x != nil {
-		return x.Cause
+		return x.Causal
 	}
 	return nil
 }
@@ -1743,14 +1743,14 @@ var File_millrace_record_v1_signal_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/signal.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\"\xe9\x02\n" +
+	"\x1fmillrace/record/v1/signal.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\"\xf7\x02\n" +
 	"\vSignalInput\x122\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\x03R\x04from\x12-\n" +
-	"\x04past\x18\v \x01(\v2\x19.millrace.record.v1.CauseR\x04past\x12\x1d\n" +
+	"\x04from\x18\x05 \x01(\x03R\x04from\x12;\n" +
+	"\ahistory\x18\v \x01(\v2!.millrace.record.v1.CausalContextR\ahistory\x12\x1d\n" +
 	"\n" +
 	"after_wait\x18\a \x01(\x04R\tafterWait\x12!\n" +
 	"\fthrough_wait\x18\b \x01(\x04R\vthroughWait\x129\n" +
@@ -1770,8 +1770,8 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"SignalLoad\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04pace\x18\x03 \x01(\x03R\x04pace\"q\n" +
-	"\vPastSignals\x129\n" +
+	"\x04pace\x18\x03 \x01(\x03R\x04pace\"t\n" +
+	"\x0eEarlierSignals\x129\n" +
 	"\asignals\x18\x01 \x03(\v2\x1f.millrace.record.v1.SignalInputR\asignals\x12'\n" +
 	"\x0fcontinues_after\x18\x02 \x01(\fR\x0econtinuesAfter\"\x8c\x03\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
@@ -1801,9 +1801,9 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x1a\n" +
 	"\breminder\x18\a \x01(\bR\breminder\x12\x17\n" +
-	"\asent_at\x18) \x01(\x03R\x06sentAtJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b(\x10)\"]\n" +
-	"\tOwnSignal\x12\x16\n" +
-	"\x06family\x18\x01 \x01(\x06R\x06family\x12\x18\n" +
+	"\asent_at\x18) \x01(\x03R\x06sentAtJ\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b(\x10)\"b\n" +
+	"\tOwnSignal\x12\x1b\n" +
+	"\tcall_tree\x18\x01 \x01(\x06R\bcallTree\x12\x18\n" +
 	"\athrower\x18\x02 \x01(\x06R\athrower\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversionJ\x04\b\x04\x10\a\"\xfa\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
@@ -1855,7 +1855,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\x0elast_signal_at\x18\f \x01(\x03R\flastSignalAt\x12&\n" +
 	"\x0ffirst_signal_at\x18\r \x01(\x03R\rfirstSignalAt\x12,\n" +
 	"\x12last_signal_serial\x18\x0e \x01(\x04R\x10lastSignalSerial\x12!\n" +
-	"\fqueued_until\x18\x0f \x01(\x03R\vqueuedUntilJ\x04\b(\x10)J\x04\b)\x10*\"\x91\x05\n" +
+	"\fqueued_until\x18\x0f \x01(\x03R\vqueuedUntilJ\x04\b(\x10)J\x04\b)\x10*\"\x9b\x05\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1868,8 +1868,8 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"delivering\x18F \x03(\v2\x18.millrace.record.v1.SpanR\n" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
-	"\astarted\x18\x1e \x03(\x06R\astarted\x12/\n" +
-	"\x05cause\x18' \x01(\v2\x19.millrace.record.v1.CauseR\x05cause\x12\x1d\n" +
+	"\astarted\x18\x1e \x03(\x06R\astarted\x129\n" +
+	"\x06causal\x18' \x01(\v2!.millrace.record.v1.CausalContextR\x06causal\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18# \x01(\x04R\tafterLoss\x12\x1e\n" +
 	"\n" +
@@ -1886,7 +1886,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x1b\n" +
-	"\thas_ended\x18\t \x01(\bR\bhasEnded\"\x87\x05\n" +
+	"\thas_ended\x18\t \x01(\bR\bhasEnded\"\x91\x05\n" +
 	"\x06Fanout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -1911,8 +1911,8 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\vpassed_over\x18\xe8\x01 \x01(\fR\n" +
 	"passedOver\x12\x16\n" +
 	"\x06oldest\x18\x11 \x01(\x04R\x06oldest\x12\x16\n" +
-	"\x06newest\x18\x12 \x01(\x04R\x06newest\x12/\n" +
-	"\x05cause\x18\x13 \x01(\v2\x19.millrace.record.v1.CauseR\x05cause\x12\x1a\n" +
+	"\x06newest\x18\x12 \x01(\x04R\x06newest\x129\n" +
+	"\x06causal\x18\x13 \x01(\v2!.millrace.record.v1.CausalContextR\x06causal\x12\x1a\n" +
 	"\bprevious\x18\x14 \x01(\x04R\bprevious\"7\n" +
 	"\rCostlyProcess\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\aR\x04hash\x12\x12\n" +
@@ -1936,7 +1936,7 @@ var file_millrace_record_v1_signal_proto_goTypes = []any{
 	(*MissedSignals)(nil),    // 1: millrace.record.v1.MissedSignals
 	(*Throttling)(nil),       // 2: millrace.record.v1.Throttling
 	(*SignalLoad)(nil),       // 3: millrace.record.v1.SignalLoad
-	(*PastSignals)(nil),      // 4: millrace.record.v1.PastSignals
+	(*EarlierSignals)(nil),   // 4: millrace.record.v1.EarlierSignals
 	(*InterestUpdate)(nil),   // 5: millrace.record.v1.InterestUpdate
 	(*Signal)(nil),           // 6: millrace.record.v1.Signal
 	(*OwnSignal)(nil),        // 7: millrace.record.v1.OwnSignal
@@ -1949,21 +1949,21 @@ var file_millrace_record_v1_signal_proto_goTypes = []any{
 	(*Span)(nil),             // 14: millrace.record.v1.Span
 	(*Fanout)(nil),           // 15: millrace.record.v1.Fanout
 	(*CostlyProcess)(nil),    // 16: millrace.record.v1.CostlyProcess
-	(*Cause)(nil),            // 17: millrace.record.v1.Cause
+	(*CausalContext)(nil),    // 17: millrace.record.v1.CausalContext
 }
 var file_millrace_record_v1_signal_proto_depIdxs = []int32{
 	6,  // 0: millrace.record.v1.SignalInput.signal:type_name -> millrace.record.v1.Signal
-	17, // 1: millrace.record.v1.SignalInput.past:type_name -> millrace.record.v1.Cause
+	17, // 1: millrace.record.v1.SignalInput.history:type_name -> millrace.record.v1.CausalContext
 	1,  // 2: millrace.record.v1.SignalInput.missed:type_name -> millrace.record.v1.MissedSignals
-	0,  // 3: millrace.record.v1.PastSignals.signals:type_name -> millrace.record.v1.SignalInput
+	0,  // 3: millrace.record.v1.EarlierSignals.signals:type_name -> millrace.record.v1.SignalInput
 	7,  // 4: millrace.record.v1.BroadcastRequest.own:type_name -> millrace.record.v1.OwnSignal
 	11, // 5: millrace.record.v1.FanoutResult.reach:type_name -> millrace.record.v1.Reach
 	14, // 6: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	17, // 7: millrace.record.v1.Broadcast.cause:type_name -> millrace.record.v1.Cause
+	17, // 7: millrace.record.v1.Broadcast.causal:type_name -> millrace.record.v1.CausalContext
 	11, // 8: millrace.record.v1.Broadcast.reaches:type_name -> millrace.record.v1.Reach
 	6,  // 9: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
 	16, // 10: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
-	17, // 11: millrace.record.v1.Fanout.cause:type_name -> millrace.record.v1.Cause
+	17, // 11: millrace.record.v1.Fanout.causal:type_name -> millrace.record.v1.CausalContext
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name

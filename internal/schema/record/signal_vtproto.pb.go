@@ -49,8 +49,8 @@ func (m *SignalInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Past != nil {
-		size, err := m.Past.MarshalToSizedBufferVT(dAtA[:i])
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -271,7 +271,7 @@ func (m *SignalLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *PastSignals) MarshalVT() (dAtA []byte, err error) {
+func (m *EarlierSignals) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -284,12 +284,12 @@ func (m *PastSignals) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *PastSignals) MarshalToVT(dAtA []byte) (int, error) {
+func (m *EarlierSignals) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PastSignals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *EarlierSignals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -557,9 +557,9 @@ func (m *OwnSignal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Family != 0 {
+	if m.CallTree != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Family))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallTree))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -1066,8 +1066,8 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
-	if m.Cause != nil {
-		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Causal != nil {
+		size, err := m.Causal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1310,8 +1310,8 @@ func (m *Fanout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Cause != nil {
-		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Causal != nil {
+		size, err := m.Causal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1513,8 +1513,8 @@ func (m *SignalInput) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Past != nil {
-		l = m.Past.SizeVT()
+	if m.History != nil {
+		l = m.History.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1581,7 +1581,7 @@ func (m *SignalLoad) SizeVT() (n int) {
 	return n
 }
 
-func (m *PastSignals) SizeVT() (n int) {
+func (m *EarlierSignals) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1691,7 +1691,7 @@ func (m *OwnSignal) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Family != 0 {
+	if m.CallTree != 0 {
 		n += 9
 	}
 	if m.Thrower != 0 {
@@ -1923,8 +1923,8 @@ func (m *Broadcast) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Cause != nil {
-		l = m.Cause.SizeVT()
+	if m.Causal != nil {
+		l = m.Causal.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Delivering) > 0 {
@@ -2034,8 +2034,8 @@ func (m *Fanout) SizeVT() (n int) {
 	if m.Newest != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Newest))
 	}
-	if m.Cause != nil {
-		l = m.Cause.SizeVT()
+	if m.Causal != nil {
+		l = m.Causal.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Previous != 0 {
@@ -2340,7 +2340,7 @@ func (m *SignalInput) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Past", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2367,10 +2367,10 @@ func (m *SignalInput) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Past == nil {
-				m.Past = &Cause{}
+			if m.History == nil {
+				m.History = &CausalContext{}
 			}
-			if err := m.Past.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2765,7 +2765,7 @@ func (m *SignalLoad) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PastSignals) UnmarshalVT(dAtA []byte) error {
+func (m *EarlierSignals) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2788,10 +2788,10 @@ func (m *PastSignals) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PastSignals: wiretype end group for non-group")
+			return fmt.Errorf("proto: EarlierSignals: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PastSignals: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: EarlierSignals: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3436,13 +3436,13 @@ func (m *OwnSignal) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Family", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTree", wireType)
 			}
-			m.Family = 0
+			m.CallTree = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Family = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CallTree = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
@@ -4883,7 +4883,7 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 39:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Causal", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4910,10 +4910,10 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Cause == nil {
-				m.Cause = &Cause{}
+			if m.Causal == nil {
+				m.Causal = &CausalContext{}
 			}
-			if err := m.Cause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Causal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5647,7 +5647,7 @@ func (m *Fanout) UnmarshalVT(dAtA []byte) error {
 			}
 		case 19:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Causal", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5674,10 +5674,10 @@ func (m *Fanout) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Cause == nil {
-				m.Cause = &Cause{}
+			if m.Causal == nil {
+				m.Causal = &CausalContext{}
 			}
-			if err := m.Cause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Causal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

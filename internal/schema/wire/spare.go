@@ -20,10 +20,10 @@ func NewCall() *Call { return spareCalls.Get().(*Call) }
 func NewReply() *Reply { return spareReplies.Get().(*Reply) }
 
 // Done returns the reply to a call that has been served.
-func Done(response *api.Response, receipt *record.Receipt) *Reply {
+func Done(response *api.Response, ack *record.Ack) *Reply {
 	reply := NewReply()
 	reply.Response = response
-	reply.Receipt = receipt
+	reply.Ack = ack
 	return reply
 }
 

@@ -410,7 +410,7 @@ type Call struct {
 	AskedIds       []uint64 `protobuf:"varint,10,rep,packed,name=asked_ids,json=askedIds,proto3" json:"asked_ids,omitempty"`
 	AskedSequences []uint64 `protobuf:"varint,11,rep,packed,name=asked_sequences,json=askedSequences,proto3" json:"asked_sequences,omitempty"`
 	// The body is a command that another shard may answer. The receiver adds the attempt to it.
-	TakesShortcut bool `protobuf:"varint,12,opt,name=takes_shortcut,json=takesShortcut,proto3" json:"takes_shortcut,omitempty"`
+	TakesDirectReply bool `protobuf:"varint,12,opt,name=takes_direct_reply,json=takesDirectReply,proto3" json:"takes_direct_reply,omitempty"`
 	// The reply to an earlier attempt did not arrive, so this one's is to take both paths.
 	MissedReply   bool `protobuf:"varint,13,opt,name=missed_reply,json=missedReply,proto3" json:"missed_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -524,9 +524,9 @@ func (x *Call) GetAskedSequences() []uint64 {
 	return nil
 }
 
-func (x *Call) GetTakesShortcut() bool {
+func (x *Call) GetTakesDirectReply() bool {
 	if x != nil {
-		return x.TakesShortcut
+		return x.TakesDirectReply
 	}
 	return false
 }
@@ -613,9 +613,9 @@ type Reply struct {
 	// The definition that the shard needs.
 	Model        uint64               `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
 	ControlState *record.ControlEntry `protobuf:"bytes,80,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
-	Receipt      *record.Receipt      `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Ack          *record.Ack          `protobuf:"bytes,11,opt,name=ack,proto3" json:"ack,omitempty"`
 	// The reply comes from another shard than was called.
-	Shortcut bool `protobuf:"varint,12,opt,name=shortcut,proto3" json:"shortcut,omitempty"`
+	DirectReply bool `protobuf:"varint,12,opt,name=direct_reply,json=directReply,proto3" json:"direct_reply,omitempty"`
 	// With NOT_LEADER or MOVED: it comes from the only place where a copy of the attempt could have been taken.
 	Final   bool     `protobuf:"varint,13,opt,name=final,proto3" json:"final,omitempty"`
 	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
@@ -745,16 +745,16 @@ func (x *Reply) GetControlState() *record.ControlEntry {
 	return nil
 }
 
-func (x *Reply) GetReceipt() *record.Receipt {
+func (x *Reply) GetAck() *record.Ack {
 	if x != nil {
-		return x.Receipt
+		return x.Ack
 	}
 	return nil
 }
 
-func (x *Reply) GetShortcut() bool {
+func (x *Reply) GetDirectReply() bool {
 	if x != nil {
-		return x.Shortcut
+		return x.DirectReply
 	}
 	return false
 }
@@ -1271,7 +1271,7 @@ type Probe struct {
 	Witness        bool   `protobuf:"varint,12,opt,name=witness,proto3" json:"witness,omitempty"`
 	Fences         bool   `protobuf:"varint,13,opt,name=fences,proto3" json:"fences,omitempty"`
 	HoldsFence     bool   `protobuf:"varint,14,opt,name=holds_fence,json=holdsFence,proto3" json:"holds_fence,omitempty"`
-	Vouches        bool   `protobuf:"varint,15,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	Attests        bool   `protobuf:"varint,15,opt,name=attests,proto3" json:"attests,omitempty"`
 	FloorTerm      uint64 `protobuf:"varint,16,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex     uint64 `protobuf:"varint,17,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	Waives         bool   `protobuf:"varint,18,opt,name=waives,proto3" json:"waives,omitempty"`
@@ -1421,9 +1421,9 @@ func (x *Probe) GetHoldsFence() bool {
 	return false
 }
 
-func (x *Probe) GetVouches() bool {
+func (x *Probe) GetAttests() bool {
 	if x != nil {
-		return x.Vouches
+		return x.Attests
 	}
 	return false
 }
@@ -1492,8 +1492,8 @@ type Arbitration struct {
 	Purpose Arbitration_Purpose    `protobuf:"varint,3,opt,name=purpose,proto3,enum=millrace.wire.v1.Arbitration_Purpose" json:"purpose,omitempty"`
 	Note    *Arbitration_Note      `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	// In a consultation, the peer that has testified already.
-	Beside uint64                 `protobuf:"varint,5,opt,name=beside,proto3" json:"beside,omitempty"`
-	Answer *Arbitration_Testimony `protobuf:"bytes,6,opt,name=answer,proto3" json:"answer,omitempty"`
+	Pipelined uint64                 `protobuf:"varint,5,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	Answer    *Arbitration_Testimony `protobuf:"bytes,6,opt,name=answer,proto3" json:"answer,omitempty"`
 	// In the answer to a note, that the arbiter has accepted it.
 	Accepted      bool `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1558,9 +1558,9 @@ func (x *Arbitration) GetNote() *Arbitration_Note {
 	return nil
 }
 
-func (x *Arbitration) GetBeside() uint64 {
+func (x *Arbitration) GetPipelined() uint64 {
 	if x != nil {
-		return x.Beside
+		return x.Pipelined
 	}
 	return 0
 }
@@ -3113,7 +3113,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x87\x04\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x8e\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -3126,8 +3126,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tasked_ids\x18\n" +
 	" \x03(\x04R\baskedIds\x12'\n" +
-	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\x12%\n" +
-	"\x0etakes_shortcut\x18\f \x01(\bR\rtakesShortcut\x12!\n" +
+	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\x12,\n" +
+	"\x12takes_direct_reply\x18\f \x01(\bR\x10takesDirectReply\x12!\n" +
 	"\fmissed_reply\x18\r \x01(\bR\vmissedReply\"\x89\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
@@ -3142,7 +3142,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06GATHER\x10\x8d\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xce\x06\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xc9\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -3156,9 +3156,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
 	" \x01(\x04R\x05model\x12E\n" +
-	"\rcontrol_state\x18P \x01(\v2 .millrace.record.v1.ControlEntryR\fcontrolState\x125\n" +
-	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\bshortcut\x18\f \x01(\bR\bshortcut\x12\x14\n" +
+	"\rcontrol_state\x18P \x01(\v2 .millrace.record.v1.ControlEntryR\fcontrolState\x12)\n" +
+	"\x03ack\x18\v \x01(\v2\x17.millrace.record.v1.AckR\x03ack\x12!\n" +
+	"\fdirect_reply\x18\f \x01(\bR\vdirectReply\x12\x14\n" +
 	"\x05final\x18\r \x01(\bR\x05final\x123\n" +
 	"\afinding\x18\x11 \x01(\v2\x19.millrace.wire.v1.FindingR\afinding\x120\n" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
@@ -3241,7 +3241,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06fences\x18\r \x01(\bR\x06fences\x12\x1f\n" +
 	"\vholds_fence\x18\x0e \x01(\bR\n" +
 	"holdsFence\x12\x18\n" +
-	"\avouches\x18\x0f \x01(\bR\avouches\x12\x1d\n" +
+	"\aattests\x18\x0f \x01(\bR\aattests\x12\x1d\n" +
 	"\n" +
 	"floor_term\x18\x10 \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18\x11 \x01(\x04R\n" +
@@ -3258,13 +3258,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aRECOVER\x10\x01\x12\x11\n" +
 	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
 	"\rRELEASE_FENCE\x10\x03\x12\x0f\n" +
-	"\vOFFER_FENCE\x10\x04\"\x9c\x05\n" +
+	"\vOFFER_FENCE\x10\x04\"\xa2\x05\n" +
 	"\vArbitration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12?\n" +
 	"\apurpose\x18\x03 \x01(\x0e2%.millrace.wire.v1.Arbitration.PurposeR\apurpose\x126\n" +
-	"\x04note\x18\x04 \x01(\v2\".millrace.wire.v1.Arbitration.NoteR\x04note\x12\x16\n" +
-	"\x06beside\x18\x05 \x01(\x04R\x06beside\x12?\n" +
+	"\x04note\x18\x04 \x01(\v2\".millrace.wire.v1.Arbitration.NoteR\x04note\x12\x1c\n" +
+	"\tpipelined\x18\x05 \x01(\x04R\tpipelined\x12?\n" +
 	"\x06answer\x18\x06 \x01(\v2'.millrace.wire.v1.Arbitration.TestimonyR\x06answer\x12\x1a\n" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x1a\x8e\x01\n" +
 	"\x04Note\x12\x12\n" +
@@ -3462,7 +3462,7 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Arbitration_Testimony)(nil), // 32: millrace.wire.v1.Arbitration.Testimony
 	(*api.Response)(nil),          // 33: millrace.v1.Response
 	(*record.ControlEntry)(nil),   // 34: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),        // 35: millrace.record.v1.Receipt
+	(*record.Ack)(nil),            // 35: millrace.record.v1.Ack
 	(*api.ActivateJobs)(nil),      // 36: millrace.v1.ActivateJobs
 	(*api.Request)(nil),           // 37: millrace.v1.Request
 	(*record.Change)(nil),         // 38: millrace.record.v1.Change
@@ -3475,7 +3475,7 @@ var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
 	33, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
 	34, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	35, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	35, // 4: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
 	7,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
 	9,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
 	12, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance

@@ -62,9 +62,9 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.TakesShortcut {
+	if m.TakesDirectReply {
 		i--
-		if m.TakesShortcut {
+		if m.TakesDirectReply {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -369,9 +369,9 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.Shortcut {
+	if m.DirectReply {
 		i--
-		if m.Shortcut {
+		if m.DirectReply {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -379,8 +379,8 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.Receipt != nil {
-		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Ack != nil {
+		size, err := m.Ack.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1036,9 +1036,9 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.Vouches {
+	if m.Attests {
 		i--
-		if m.Vouches {
+		if m.Attests {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1320,8 +1320,8 @@ func (m *Arbitration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Beside != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beside))
+	if m.Pipelined != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pipelined))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2520,7 +2520,7 @@ func (m *Call) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.TakesShortcut {
+	if m.TakesDirectReply {
 		n += 2
 	}
 	if m.MissedReply {
@@ -2592,11 +2592,11 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Model != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Model))
 	}
-	if m.Receipt != nil {
-		l = m.Receipt.SizeVT()
+	if m.Ack != nil {
+		l = m.Ack.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Shortcut {
+	if m.DirectReply {
 		n += 2
 	}
 	if m.Final {
@@ -2878,7 +2878,7 @@ func (m *Probe) SizeVT() (n int) {
 	if m.HoldsFence {
 		n += 2
 	}
-	if m.Vouches {
+	if m.Attests {
 		n += 2
 	}
 	if m.FloorTerm != 0 {
@@ -2979,8 +2979,8 @@ func (m *Arbitration) SizeVT() (n int) {
 		l = m.Note.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Beside != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Beside))
+	if m.Pipelined != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pipelined))
 	}
 	if m.Answer != nil {
 		l = m.Answer.SizeVT()
@@ -3805,7 +3805,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TakesShortcut", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesDirectReply", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3822,7 +3822,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.TakesShortcut = bool(v != 0)
+			m.TakesDirectReply = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissedReply", wireType)
@@ -4320,7 +4320,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Ack", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4347,16 +4347,16 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Receipt == nil {
-				m.Receipt = &record.Receipt{}
+			if m.Ack == nil {
+				m.Ack = &record.Ack{}
 			}
-			if err := m.Receipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Ack.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shortcut", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectReply", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4373,7 +4373,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Shortcut = bool(v != 0)
+			m.DirectReply = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Final", wireType)
@@ -6216,7 +6216,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			m.HoldsFence = bool(v != 0)
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouches", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attests", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6233,7 +6233,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Vouches = bool(v != 0)
+			m.Attests = bool(v != 0)
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FloorTerm", wireType)
@@ -6868,9 +6868,9 @@ func (m *Arbitration) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beside", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Pipelined", wireType)
 			}
-			m.Beside = 0
+			m.Pipelined = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6880,7 +6880,7 @@ func (m *Arbitration) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Beside |= uint64(b&0x7F) << shift
+				m.Pipelined |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,7 +50,7 @@ type Operations struct {
 	Fanouts   *signals.Fanouts
 	// DeliverLocal does what the steps so far have led to on this shard.
 	DeliverLocal func()
-	Families     *families.Table
+	CallTrees    *families.Table
 
 	// slicing is the part whose slice is being applied, or nil.
 	slicing *record.BatchPart
@@ -156,7 +156,7 @@ func (bo *Operations) Update(sent *api.Batch) state.Result {
 		bo.setState(part.Batch, api.Batch_FAILED)
 	}
 	bo.save(part)
-	return state.Result{Receipt: &record.Receipt{BatchSlotsEnd: bo.Slots.Last + 1}}
+	return state.Result{Ack: &record.Ack{BatchSlotsEnd: bo.Slots.Last + 1}}
 }
 
 // Forget deletes some of the turns that a part has put by, and returns how many. Once there are none, it deletes the part.
@@ -279,7 +279,7 @@ func Convert(bo *Operations) {
 		part.Unfinished = nil
 		bo.save(part)
 		if i := bo.Instances.Get(left.Instance); i != nil {
-			bo.Families.AdoptWork(i)
+			bo.CallTrees.AdoptWork(i)
 			bo.queue(i, &record.Input{Instance: i.Key, At: bo.Meta.Now, Batch: &record.BatchTurn{Batch: part.Batch.Key, Incidents: left}})
 		}
 	}

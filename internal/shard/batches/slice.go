@@ -105,10 +105,10 @@ func (r *sliceRun) giveTurn(instance uint64, turn *record.BatchTurn) bool {
 	if r.plan.Type == api.BatchPlan_RESUME_PROCESS_INSTANCE {
 		in.Path = []byte{} // It may resume any member, so the unconfirmed waits of all items concern it.
 	}
-	if mayGo := r.Families.Admits(i, in) || r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE; !mayGo || !r.change(i, turn) {
+	if mayGo := r.CallTrees.Admits(i, in) || r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE; !mayGo || !r.change(i, turn) {
 		r.queue(i, in)
 		if r.spent() {
-			r.Families.Yield(i.Instance)
+			r.CallTrees.Yield(i.Instance)
 		}
 	}
 	return true
@@ -157,7 +157,7 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if r.plan.FollowsDefinition { // Its elements may belong to other versions.
 			holdBefore = i.HoldableOf(holdBefore)
 		}
-		switch mark := rows.Annex(i.Key, rows.AnnexEarlyTurn).Number(turn.Batch); {
+		switch mark := rows.Aux(i.Key, rows.AuxEarlyTurn).Number(turn.Batch); {
 		case !resume && i.IsSuspendedAs(holdBefore):
 			return true
 		case !resume:
@@ -166,7 +166,7 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		case turn.WithCaller:
 			r.Rows.Insert(mark, []byte{1})
 		default:
-			r.bringFamilyForward(i)
+			r.bringCallTreeForward(i)
 		}
 		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume, HoldBefore: holdBefore}}
 	case api.BatchPlan_RESOLVE_INCIDENT:
@@ -184,9 +184,9 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	return true
 }
 
-// bringFamilyForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
+// bringCallTreeForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
 // operation resumes go on as by one input, and no overdue deadline passes the end that another has held.
-func (r *sliceRun) bringFamilyForward(i *instances.Instance) {
+func (r *sliceRun) bringCallTreeForward(i *instances.Instance) {
 	if i.Key == i.CallTree() {
 		r.bringChildrenForward(i, i.Key)
 	} else {
@@ -312,7 +312,7 @@ func (r *sliceRun) resolveIncidents(i *instances.Instance, turn *record.BatchTur
 	}
 	for n, incident := range meant {
 		path, _ := i.PathOfKey(incident.Key)
-		if n > 0 && (r.spent() || !r.Families.Admits(i, &record.Input{Batch: turn, Path: []byte(path)})) {
+		if n > 0 && (r.spent() || !r.CallTrees.Admits(i, &record.Input{Batch: turn, Path: []byte(path)})) {
 			return false
 		}
 		// The resolution of one incident can end the elements that have others.

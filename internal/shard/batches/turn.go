@@ -19,7 +19,7 @@ func queuedTurns(operation uint64) rows.Key { return rows.In(rows.TableBatchTurn
 // queue leaves a turn to the family of an instance.
 func (bo *Operations) queue(i *instances.Instance, in *record.Input) {
 	bo.Rows.Put(queuedTurns(in.Batch.Batch).Key(in.Instance), []byte{})
-	bo.Families.Enqueue(i.Instance, in)
+	bo.CallTrees.Enqueue(i.Instance, in)
 }
 
 // Take gives an instance, which may be nil, the turn that was queued for it.

@@ -107,20 +107,20 @@ func (ct *Table) onQuestionAboutCall(t *record.Throw) {
 // markOrphan notes that a child has no call, unless a later loss may have brought that back.
 func (ct *Table) markOrphan(t *record.Throw) {
 	if i := ct.Instances.Get(t.Orphan); i != nil && IsRunningChild(i.Instance) && t.AfterLoss == ct.LatestLoss() {
-		ct.Rows.Put(rows.Annex(i.Key, rows.AnnexOrphan), rows.NumberValue(t.AfterLoss))
+		ct.Rows.Put(rows.Aux(i.Key, rows.AuxOrphan), rows.NumberValue(t.AfterLoss))
 	}
 }
 
 // forgetOrphan deletes the mark of a child that has ended, if it has one.
 func (ct *Table) forgetOrphan(child uint64) {
-	if key := rows.Annex(child, rows.AnnexOrphan); ct.LatestLoss() != 0 && ct.Rows.Get(key) != nil {
+	if key := rows.Aux(child, rows.AuxOrphan); ct.LatestLoss() != 0 && ct.Rows.Get(key) != nil {
 		ct.Rows.Delete(key)
 	}
 }
 
 // IsOrphan reports whether an instance is a running child whose parent has said, since the latest loss, that it has no call for it.
 func (ct *Table) IsOrphan(inst *process.Instance) bool {
-	return IsRunningChild(inst) && bytes.Equal(ct.Rows.Get(rows.Annex(inst.Key, rows.AnnexOrphan)), rows.NumberValue(ct.LatestLoss()))
+	return IsRunningChild(inst) && bytes.Equal(ct.Rows.Get(rows.Aux(inst.Key, rows.AuxOrphan)), rows.NumberValue(ct.LatestLoss()))
 }
 
 // willAnswer reports whether a call's child, which may be zero, has yet to end or to have that confirmed by its parent.

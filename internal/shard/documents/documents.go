@@ -43,7 +43,7 @@ const (
 	documentKeyBytes = 1 + 3 + hashBytes
 
 	kindReservation = 'u' // object → reserved or revoked
-	kindReceipt     = 'r' // request id → fingerprint
+	kindAck         = 'r' // request id → fingerprint
 
 	reserved, revoked = 1, 2
 
@@ -114,7 +114,7 @@ func (t *Table) judge(cmd *record.Command, key rows.Key, d *api.Document) (_ sta
 	case present != nil && !isSame(present, d):
 		result = state.Refuse(api.Code_ALREADY_EXISTS, "document %q exists with other content or metadata: delete it first, or choose another id", api.Bare(d.Id))
 	case present != nil:
-		t.fileReceipt(cmd, key)
+		t.fileAck(cmd, key)
 	case hasExpired(d, t.Meta.Now):
 		result = state.Refuse(api.Code_INVALID_ARGUMENT, "expiresAt has passed: give a later time, or none to keep the document")
 	default:
@@ -143,7 +143,7 @@ func (t *Table) attach(key rows.Key, d *api.Document) state.Result {
 	if i := t.Instances.Get(d.InstanceKey); i == nil || api.TenantOf(i.Model.ID) != api.TenantOf(d.Id) {
 		return state.NotFound(api.NounInstance, d.InstanceKey)
 	}
-	t.Rows.Put(append(append(rows.Annex(d.InstanceKey, rows.AnnexDocument), key...), d.Object...), []byte{})
+	t.Rows.Put(append(append(rows.Aux(d.InstanceKey, rows.AuxDocument), key...), d.Object...), []byte{})
 	return state.Result{}
 }
 
@@ -160,7 +160,7 @@ func (t *Table) commit(cmd *record.Command, key rows.Key, d *api.Document) state
 		result = state.NotFound(api.NounInstance, d.InstanceKey)
 	default:
 		t.Rows.Put(key, t.Encode(d))
-		t.fileReceipt(cmd, key)
+		t.fileAck(cmd, key)
 		if d.ExpiresAt != 0 {
 			t.Sweeps.At(d.ExpiresAt, state.SweepDocument, key)
 		}
@@ -182,31 +182,31 @@ func (t *Table) Delete(cmd *record.Command, op *api.DeleteDocument) state.Result
 		return state.Result{Code: api.Code_NOT_FOUND, Detail: api.NoSuchDocument(op.Id).Detail}
 	}
 	t.remove(key, d)
-	t.fileReceipt(cmd, key)
+	t.fileAck(cmd, key)
 	return state.Result{}
 }
 
 // firstAnswer keeps the repeat of an upload from undoing a deletion, and that of a deletion from undoing an upload.
 func (t *Table) firstAnswer(cmd *record.Command, key rows.Key) (_ state.Result, isRepeat bool) {
-	first := t.Rows.Get(below(key, kindReceipt, cmd.Request.RequestId))
+	first := t.Rows.Get(below(key, kindAck, cmd.Request.RequestId))
 	if first != nil && rows.Number(first) != cmd.Fingerprint {
 		return state.Reused(cmd.Request.RequestId), true
 	}
 	return state.Result{}, first != nil
 }
 
-func (t *Table) fileReceipt(cmd *record.Command, key rows.Key) {
-	receipt := below(key, kindReceipt, cmd.Request.RequestId)
-	t.Rows.Put(receipt, rows.NumberValue(cmd.Fingerprint))
-	t.Sweeps.At(t.Meta.Now+t.IdLife(), state.SweepDocumentReceipt, receipt)
+func (t *Table) fileAck(cmd *record.Command, key rows.Key) {
+	ack := below(key, kindAck, cmd.Request.RequestId)
+	t.Rows.Put(ack, rows.NumberValue(cmd.Fingerprint))
+	t.Sweeps.At(t.Meta.Now+t.IdLife(), state.SweepDocumentAck, ack)
 }
 
 // ErasureFor returns the envelope that passes on an erasure, or nil if a row of the instance's annex is about no document.
-func ErasureFor(instance uint64, annexRow rows.Key) *record.Envelope {
-	if annexRow[rows.KindOfAnnexAt] != rows.AnnexDocument {
+func ErasureFor(instance uint64, auxRow rows.Key) *record.Envelope {
+	if auxRow[rows.KindOfAuxAt] != rows.AuxDocument {
 		return nil
 	}
-	upload := annexRow[rows.KindOfAnnexAt+1:]
+	upload := auxRow[rows.KindOfAuxAt+1:]
 	return &record.Envelope{Slot: rows.LeadingSlot(upload), DocumentErasure: &record.DocumentErasure{Instance: instance, Upload: upload}}
 }
 

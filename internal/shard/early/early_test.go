@@ -25,9 +25,9 @@ func TestAnOfferOfTheOldestBuildGetsItsPosition(t *testing.T) {
 	offer := rows.In(tableOutbox).Slot(1).Kind('o')
 	stored.Put(rows.In(tableMeta), message(nil).withNumber(10, 1))
 	stored.Put(rows.In(tableMessage).Key(77), encode(&record.Message{Position: 3}))
-	stored.Put(offer, encode(&record.Envelope{Offer: &record.Offer{Name: "paid", Message: 77}}))
+	stored.Put(offer, encode(&record.Envelope{DeliveryAttempt: &record.DeliveryAttempt{Name: "paid", Message: 77}}))
 	Rewrite(stored)
-	rewritten := rows.Parse[record.Envelope](stored.Get(offer)).Offer
+	rewritten := rows.Parse[record.Envelope](stored.Get(offer)).DeliveryAttempt
 	require.EqualValues(t, 3, rewritten.Position)
 	require.Equal(t, "paid", rewritten.Name)
 }
@@ -49,7 +49,7 @@ func TestAnEarlierStartThatHasOutlivedTheLatestTakesItsPlace(t *testing.T) {
 func TestMailboxesAreRewrittenOnlyIfTheyNeedIt(t *testing.T) {
 	stored := newStore(t)
 	box := rows.In(tableMailbox).Slot(1).Text("paid").Text("42")
-	old := message(encode(&record.Mailbox{Last: 2, LongestLife: 9, Newest: &record.BufferedMessage{Position: 2}}))
+	old := message(encode(&record.CorrelationBuffer{Last: 2, LongestLife: 9, Newest: &record.BufferedMessage{Position: 2}}))
 	stored.Put(box, old.withNumber(mailboxHasBarrier, 1))
 	stored.Put(box.Under(tableBuffered).Number(1), encode(&record.BufferedMessage{Position: 1}))
 	stored.Put(box.Under(tableLastTaken).Text("order").Key(5), rows.NumberValue(1))
@@ -62,7 +62,7 @@ func TestMailboxesAreRewrittenOnlyIfTheyNeedIt(t *testing.T) {
 	}
 	require.Equal(t, digests[0], digests[1])
 	require.Zero(t, message(stored.Get(box)).number(mailboxHasBarrier))
-	newest := rows.Parse[record.Mailbox](stored.Get(box)).Newest
+	newest := rows.Parse[record.CorrelationBuffer](stored.Get(box)).Newest
 	require.EqualValues(t, 2, newest.Position)
 	require.EqualValues(t, 9, newest.SegmentLife)
 	require.EqualValues(t, 9, rows.Parse[record.BufferedMessage](stored.Get(box.Under(tableBuffered).Number(1))).SegmentLife)

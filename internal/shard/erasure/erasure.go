@@ -35,7 +35,7 @@ type Eraser struct {
 	Instances *instances.Table
 	Starts    *starts.Table
 	Outbox    *outbox.Outbox
-	Holds     *outbox.Holds
+	Barriers  *outbox.ReplyBarriers
 }
 
 func erasedKey(instance uint64) rows.Key { return rows.In(rows.TableErased).Key(instance) }
@@ -43,7 +43,7 @@ func erasedKey(instance uint64) rows.Key { return rows.In(rows.TableErased).Key(
 // byBatch begins a row of rows.TableErased that has the key of an operation before its cause. Any other begins with 1.
 const byBatch = 2
 
-func splitErased(row []byte) (batch uint64, cause []byte) {
+func splitErased(row []byte) (batch uint64, causal []byte) {
 	if len(row) > 0 && row[0] == byBatch {
 		return rows.Number(row[1:]), row[9:]
 	}
@@ -58,18 +58,18 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 	key, _ := cmd.Request.Target()
 	id := cmd.Request.RequestId
 	i := e.Instances.Get(key)
-	hold := outbox.HoldFor(keys.Slot(key), key, id)
+	barrier := outbox.BarrierFor(keys.Slot(key), key, id)
 	switch isRepeat, refusal := e.Instances.Admit(cmd, i, key, 0); {
 	case isRepeat:
-		return state.Result{Hold: hold}
+		return state.Result{Barrier: barrier}
 	case refusal.Code != api.Code_OK:
 		return refusal
 	case i.State == api.State_ACTIVE:
 		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
-	e.Instances.FileReceipt(i, id, process.DedupRecord{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
-	e.CausedBy(e.HeldBy(hold), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0, cmd.Actor) })
-	return state.Result{Hold: hold}
+	e.Instances.SaveDedupRecord(i, id, process.DedupRecord{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
+	e.CausedBy(e.WithBarrier(barrier), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0, cmd.Actor) })
+	return state.Result{Barrier: barrier}
 }
 
 // Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the present cause and
@@ -77,20 +77,20 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64, actor string) {
 	key := i.Key
 	swept := i.IsChunked()
-	e.Holds.Add(e.Cause.Holds)
+	e.Barriers.Add(e.Causal.Barriers)
 	head := rows.Key{1}
 	if batch != 0 {
 		head = rows.Key{byBatch}.Number(batch)
 	}
-	e.Rows.Put(erasedKey(key), append(head, e.Encode(e.Cause.Record())...))
+	e.Rows.Put(erasedKey(key), append(head, e.Encode(e.Causal.Record())...))
 	tombstone := &record.Tombstone{State: i.State, StartedAt: i.StartedAt, EndedAt: i.EndedAt, ErasedAt: e.Meta.Now, Actor: actor}
-	for tenure := range i.Definitions() {
-		tombstone.Definitions = append(tombstone.Definitions, tenure.Key)
-		tombstone.LastVersions = append(tombstone.LastVersions, tenure.Through)
+	for definitionRange := range i.Definitions() {
+		tombstone.Definitions = append(tombstone.Definitions, definitionRange.Key)
+		tombstone.LastVersions = append(tombstone.LastVersions, definitionRange.Through)
 	}
 	e.deleteJournal(i, idsEnd, tombstone)
 	if !swept {
-		e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
+		e.ClearAuxRows(state.SweepAux, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
 	}
 }
 
@@ -102,37 +102,37 @@ func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64, tombstone *r
 	}
 	ids := append(rows.NumberValue(key), e.Starts.StartRow(i)...)
 	if idsEnd <= e.Meta.Passed {
-		e.ClearAnnex(state.SweepIDs, ids)
+		e.ClearAuxRows(state.SweepIDs, ids)
 	} else {
 		e.Starts.KeepResult(i)
-		e.Instances.FileReceipts(i, i.Tail())
+		e.Instances.SaveDedupRecords(i, i.Tail())
 		e.Sweeps.At(idsEnd, state.SweepIDs, ids)
 		if i.IsChunked() {
-			e.ClearAnnex(state.SweepAnnex, rows.NumberValue(key))
+			e.ClearAuxRows(state.SweepAux, rows.NumberValue(key))
 		}
 	}
 	e.Instances.Remove(key, tombstone)
 }
 
-// ClearAnnex is a sweep that deletes a part of an instance's annex, under the cause of its erasure if there was one.
+// ClearAuxRows is a sweep that deletes a part of an instance's annex, under the cause of its erasure if there was one.
 // Only one of the kind state.SweepIDs deletes the request ids.
-func (e *Eraser) ClearAnnex(kind byte, argument []byte) (deleted int) {
+func (e *Eraser) ClearAuxRows(kind byte, argument []byte) (deleted int) {
 	instance := rows.Number(argument)
-	found, more := e.Instances.AnnexRows(instance, kind == state.SweepIDs)
-	c := e.Unheld()
+	found, more := e.Instances.AuxRows(instance, kind == state.SweepIDs)
+	c := e.WithoutBarrier()
 	row := e.Rows.Get(erasedKey(instance))
-	if _, cause := splitErased(row); len(cause) > 0 {
-		c = state.CauseOf(rows.Parse[record.Cause](cause))
+	if _, causal := splitErased(row); len(causal) > 0 {
+		c = state.CausalContextOf(rows.Parse[record.CausalContext](causal))
 	}
 	e.CausedBy(c, func() {
 		for _, key := range found {
-			if key[rows.KindOfAnnexAt] == rows.AnnexChild {
-				e.eraseChild(instance, keys.FromAge(key[rows.KindOfAnnexAt+1:]))
+			if key[rows.KindOfAuxAt] == rows.AuxChild {
+				e.eraseChild(instance, keys.FromAge(key[rows.KindOfAuxAt+1:]))
 			}
 			if m := documents.ErasureFor(instance, key); m != nil && row != nil { // Documents outlive the retention.
 				e.Outbox.Follow(m)
 			}
-			for _, child := range e.Instances.DeleteAnnexRow(instance, key) {
+			for _, child := range e.Instances.DeleteAuxRow(instance, key) {
 				e.eraseChild(instance, child)
 			}
 		}
@@ -142,7 +142,7 @@ func (e *Eraser) ClearAnnex(kind byte, argument []byte) (deleted int) {
 		return len(found)
 	}
 	if len(row) > 1 {
-		e.Holds.Remove(c.Holds)
+		e.Barriers.Remove(c.Barriers)
 		e.Rows.Put(erasedKey(instance), []byte{1})
 	}
 	if kind == state.SweepIDs {
@@ -169,7 +169,7 @@ func (e *Eraser) eraseChild(parent, child uint64) {
 // NoteChild remembers the child of a cancelled spread call, which the parent's journal may not show.
 func (e *Eraser) NoteChild(parent, child uint64) {
 	if e.Instances.Kept(parent) {
-		e.Rows.Put(rows.Annex(parent, rows.AnnexChild).Key(child), []byte{})
+		e.Rows.Put(rows.Aux(parent, rows.AuxChild).Key(child), []byte{})
 	} else {
 		e.eraseChild(parent, child)
 	}
@@ -185,13 +185,13 @@ func (e *Eraser) OnErasure(m *record.Erasure) {
 	case i.State.Ended():
 		e.Erase(i, i.EndedAt+e.IdLife(), m.Batch, "")
 	default:
-		e.Rows.Put(rows.Annex(i.Key, rows.AnnexParentGone), []byte{1})
+		e.Rows.Put(rows.Aux(i.Key, rows.AuxParentGone), []byte{1})
 	}
 }
 
 // ChildEnded erases a child whose Erasure came while it was active.
 func (e *Eraser) ChildEnded(child uint64) {
-	if e.Rows.Get(rows.Annex(child, rows.AnnexParentGone)) != nil {
+	if e.Rows.Get(rows.Aux(child, rows.AuxParentGone)) != nil {
 		e.Outbox.Follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: child, Child: child}})
 	}
 }

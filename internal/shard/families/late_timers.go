@@ -42,7 +42,7 @@ func (ft *Table) timersBefore(i *instances.Instance, signal *record.Input, cause
 }
 
 // putTimersAhead is called when a signal is next, and reports whether it has to wait for timers.
-func (ft *Table) putTimersAhead(f *family, signal *record.Input) bool {
+func (ft *Table) putTimersAhead(f *callTree, signal *record.Input) bool {
 	i := ft.Instances.Get(signal.Instance)
 	if i == nil || i.State != api.State_ACTIVE {
 		return false
@@ -50,7 +50,7 @@ func (ft *Table) putTimersAhead(f *family, signal *record.Input) bool {
 	if ft.UpgradeIfOld(i) { // The run before may have started an old instance's first child.
 		return true
 	}
-	timers, isSure := ft.timersBefore(i, signal, signal.Cause.GetFrom())
+	timers, isSure := ft.timersBefore(i, signal, signal.Causal.GetFrom())
 	if !isSure {
 		return true
 	}

@@ -17,7 +17,7 @@ import (
 const maxNotes = 256
 
 // noteMissed has the journals say which message waits an input is about to pass.
-func (ft *Table) noteMissed(f *family, in *record.Input) {
+func (ft *Table) noteMissed(f *callTree, in *record.Input) {
 	var passed []*unconfirmed
 	ft.visitBlockers(f, in, func(u *unconfirmed) bool {
 		if !slices.ContainsFunc(passed, func(other *unconfirmed) bool { return bytes.Equal(other.key, u.key) }) {
@@ -36,7 +36,7 @@ func (ft *Table) noteMissed(f *family, in *record.Input) {
 	}
 }
 
-func (ft *Table) noteUnconfirmed(f *family, u *unconfirmed) {
+func (ft *Table) noteUnconfirmed(f *callTree, u *unconfirmed) {
 	instance, wait := rows.InstanceAndWait(u.key)
 	if i := ft.Instances.Get(instance); i != nil && i.Wait(wait).Kind == process.MessageWait {
 		ft.Instances.Record(i, ft.Runner.NoteMissed(i.Instance, process.Cause{Time: ft.Meta.Now}, wait))
@@ -51,13 +51,13 @@ func (ft *Table) OutlivesMessages(since int64) bool {
 }
 
 // NoteIfAnsweredLate must be called before Answer, for a message wait that OutlivesMessages.
-func (ft *Table) NoteIfAnsweredLate(family uint64, path []byte, instance, wait uint64) {
-	f := ft.peek(family)
+func (ft *Table) NoteIfAnsweredLate(callTree uint64, path []byte, instance, wait uint64) {
+	f := ft.peek(callTree)
 	if f == nil {
 		return
 	}
-	key := bytes.Clone(ft.waitKey(family, path, instance, wait))
-	if u := ft.unconfirmedAt(f, key); u != nil && !u.Noted && u.Owed == nil && ft.OutlivesMessages(u.Cause.From) {
+	key := bytes.Clone(ft.waitKey(callTree, path, instance, wait))
+	if u := ft.unconfirmedAt(f, key); u != nil && !u.Noted && u.Owed == nil && ft.OutlivesMessages(u.Causal.From) {
 		ft.noteUnconfirmed(f, &unconfirmed{u, key})
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// This file owns the annex rows of the kind rows.AnnexSuspension. An instance has one while it is suspended, so that the
+// This file owns the annex rows of the kind rows.AuxSuspension. An instance has one while it is suspended, so that the
 // other members of its family need not load it to know that. Only a frozen one lacks it; see thaw.go.
 
-func suspensionKey(instance uint64) rows.Key { return rows.Annex(instance, rows.AnnexSuspension) }
+func suspensionKey(instance uint64) rows.Key { return rows.Aux(instance, rows.AuxSuspension) }
 
 // IsSuspended reports whether a member of a family is suspended.
 func (ft *Table) IsSuspended(member uint64) bool { return ft.Rows.Get(suspensionKey(member)) != nil }
@@ -21,7 +21,7 @@ func (ft *Table) ParentIsSuspended(inst *process.Instance) bool {
 // NoteSuspension is told of each instance that is suspended. A cancellation that is queued already may now take the way out; see patience.go.
 func (ft *Table) NoteSuspension(inst *process.Instance) {
 	ft.Rows.Put(suspensionKey(inst.Key), []byte{1})
-	if f := ft.peek(inst.CallTree()); f != nil && f.Impatient > 0 {
+	if f := ft.peek(inst.CallTree()); f != nil && f.Preempting > 0 {
 		ft.touch(f)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// The upgrade of a family that cluster version 3 or an earlier one has stored. This file owns the annex rows of the kind rows.AnnexUpgrade.
+// The upgrade of a family that cluster version 3 or an earlier one has stored. This file owns the annex rows of the kind rows.AuxUpgrade.
 //
 // The problem: a conversion may not visit every instance, but a member's snapshot may lack data (instances/refold.go), its timers
 // are not listed (timers/family.go), and a suspended one has a backlog (thaw.go). The run of any member can reach the others.
@@ -25,7 +25,7 @@ const (
 )
 
 func upgradeKey(instance uint64, kind byte) rows.Key {
-	return rows.Annex(instance, rows.AnnexUpgrade).Kind(kind)
+	return rows.Aux(instance, rows.AuxUpgrade).Kind(kind)
 }
 
 // BeginToUpgrade is the conversion of a shard.
@@ -34,8 +34,8 @@ func (ft *Table) BeginToUpgrade() {
 	ft.Sweeps.Soon(state.SweepFrozen, instances.FirstRow())
 }
 
-func (ft *Table) awaitsUpgrade(family uint64) bool {
-	return keys.Block(family) <= ft.Meta.OldBlocks && !ft.hasBegun(family)
+func (ft *Table) awaitsUpgrade(callTree uint64) bool {
+	return keys.Block(callTree) <= ft.Meta.OldBlocks && !ft.hasBegun(callTree)
 }
 
 func (ft *Table) hasBegun(top uint64) bool { return ft.Rows.Get(upgradeKey(top, upgradeBegun)) != nil }
@@ -70,8 +70,8 @@ func (ft *Table) UpgradeIfOld(i *instances.Instance) (isUpgrading bool) {
 	return f != nil && len(f.Upgrading) > 0
 }
 
-// upgradeFamilyIfOld is UpgradeIfOld for a family that was at work when its shard was converted.
-func (ft *Table) upgradeFamilyIfOld(f *family) {
+// upgradeCallTreeIfOld is UpgradeIfOld for a family that was at work when its shard was converted.
+func (ft *Table) upgradeCallTreeIfOld(f *callTree) {
 	if len(f.Upgrading) == 0 && (f.Run != nil || f.hasQueue()) && ft.awaitsUpgrade(f.key) {
 		if i := ft.Instances.Get(f.key); i != nil {
 			ft.UpgradeIfOld(i)
@@ -94,7 +94,7 @@ func (ft *Table) beginUpgrade(member *instances.Instance) {
 }
 
 // upgradeNext does one piece of the upgrade of the next member.
-func (ft *Table) upgradeNext(f *family) {
+func (ft *Table) upgradeNext(f *callTree) {
 	last := len(f.Upgrading) - 1
 	i := ft.Instances.Get(f.Upgrading[last])
 	if i == nil || i.State != api.State_ACTIVE {
@@ -102,7 +102,7 @@ func (ft *Table) upgradeNext(f *family) {
 		return
 	}
 	isFrozen := ft.isFrozen(i.Instance)
-	if isFrozen && !ft.listEarlyWrites(i) {
+	if isFrozen && !ft.listOutOfOrderWrites(i) {
 		return
 	}
 	times := i.TimesOfArrivals()

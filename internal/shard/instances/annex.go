@@ -20,21 +20,21 @@ func (it *Table) NextKey(instance, last uint64) uint64 {
 	}
 	block := it.NewKey(keys.Slot(instance))
 	it.Rows.Insert(rows.In(rows.TableAlias).Key(block), rows.NumberValue(instance))
-	it.Rows.Insert(rows.Annex(instance, rows.AnnexAlias).Key(block), []byte{})
+	it.Rows.Insert(rows.Aux(instance, rows.AuxAlias).Key(block), []byte{})
 	return block
 }
 
 // PredatesRollback implements process.Host.
 func (it *Table) PredatesRollback(key uint64) bool { return keys.Block(key) <= it.Meta.SkippedBlock }
 
-// AnnexRows returns the keys of the first rows in an instance's annex, and reports whether more may be left. Unless all is set,
+// AuxRows returns the keys of the first rows in an instance's annex, and reports whether more may be left. Unless all is set,
 // it leaves out the kinds that outlast the journal. Chunks can be large, so it also stops when the meter is exhausted.
-func (it *Table) AnnexRows(instance uint64, all bool) (found []rows.Key, more bool) {
-	end := rows.Annex(instance, rows.AnnexAlias)
+func (it *Table) AuxRows(instance uint64, all bool) (found []rows.Key, more bool) {
+	end := rows.Aux(instance, rows.AuxAlias)
 	if all {
-		end = rows.In(rows.TableAnnex).Key(instance).End()
+		end = rows.In(rows.TableAux).Key(instance).End()
 	}
-	it.Rows.Scan(rows.In(rows.TableAnnex).Key(instance), end, func(key, _ []byte) bool {
+	it.Rows.Scan(rows.In(rows.TableAux).Key(instance), end, func(key, _ []byte) bool {
 		found = append(found, bytes.Clone(key))
 		more = len(found) == state.RowsPerItem || len(found) > 1 && it.Meter.Exhausted()
 		return !more
@@ -42,28 +42,28 @@ func (it *Table) AnnexRows(instance uint64, all bool) (found []rows.Key, more bo
 	return found, more
 }
 
-// DeleteAnnexRow deletes one of those, and returns the children that it shows if it is a chunk.
-func (it *Table) DeleteAnnexRow(instance uint64, key rows.Key) (children []uint64) {
-	switch key[rows.KindOfAnnexAt] {
-	case rows.AnnexAlias:
-		it.Rows.Delete(rows.In(rows.TableAlias).Key(keys.FromAge(key[rows.KindOfAnnexAt+1:])))
-	case rows.AnnexChunk:
+// DeleteAuxRow deletes one of those, and returns the children that it shows if it is a chunk.
+func (it *Table) DeleteAuxRow(instance uint64, key rows.Key) (children []uint64) {
+	switch key[rows.KindOfAuxAt] {
+	case rows.AuxAlias:
+		it.Rows.Delete(rows.In(rows.TableAlias).Key(keys.FromAge(key[rows.KindOfAuxAt+1:])))
+	case rows.AuxChunk:
 		children = slices.Collect(process.Children(instance, it.Rows.Get(key)[8:]))
 	}
 	it.Rows.Delete(key)
 	return children
 }
 
-// These methods implement process.DeferredPaths in the annex rows of kinds rows.AnnexDeferredPath and
-// rows.AnnexPathHolder. The rows of a holder that is terminated stay until the journal is deleted.
+// These methods implement process.DeferredPaths in the annex rows of kinds rows.AuxDeferredPath and
+// rows.AuxPathPlaceholder. The rows of a holder that is terminated stay until the journal is deleted.
 
-func pathHolderKey(inst *process.Instance, scope uint64, element int) rows.Key {
-	return rows.Annex(inst.Key, rows.AnnexPathHolder).Number(scope).Number(uint64(element))
+func pathPlaceholderKey(inst *process.Instance, scope uint64, element int) rows.Key {
+	return rows.Aux(inst.Key, rows.AuxPathPlaceholder).Number(scope).Number(uint64(element))
 }
 
 // Placeholder implements process.Host.
 func (it *Table) Placeholder(inst *process.Instance, scope uint64, element int) uint64 {
-	if row := it.Rows.Get(pathHolderKey(inst, scope, element)); row != nil {
+	if row := it.Rows.Get(pathPlaceholderKey(inst, scope, element)); row != nil {
 		return rows.Number(row)
 	}
 	return 0
@@ -71,17 +71,17 @@ func (it *Table) Placeholder(inst *process.Instance, scope uint64, element int) 
 
 // SetPlaceholder implements process.Host.
 func (it *Table) SetPlaceholder(inst *process.Instance, scope uint64, element int, holder uint64) {
-	it.Rows.Put(pathHolderKey(inst, scope, element), rows.NumberValue(holder))
+	it.Rows.Put(pathPlaceholderKey(inst, scope, element), rows.NumberValue(holder))
 }
 
 // DeferPath implements process.Host.
 func (it *Table) DeferPath(inst *process.Instance, holder uint64, variables []byte) {
-	it.Rows.Insert(rows.Annex(inst.Key, rows.AnnexDeferredPath).Number(holder).Number(inst.Version), append([]byte{}, variables...))
+	it.Rows.Insert(rows.Aux(inst.Key, rows.AuxDeferredPath).Number(holder).Number(inst.Version), append([]byte{}, variables...))
 }
 
 // TakePath implements process.Host.
 func (it *Table) TakePath(inst *process.Instance, holder uint64) (variables []byte, more bool) {
-	queue := rows.Annex(inst.Key, rows.AnnexDeferredPath).Number(holder)
+	queue := rows.Aux(inst.Key, rows.AuxDeferredPath).Number(holder)
 	first := it.Rows.FirstKeys(queue, queue.End(), 2)
 	if len(first) == 0 {
 		panic(fmt.Sprintf("shard: token %d of instance %d holds no deferred path", holder, inst.Key))
@@ -95,7 +95,7 @@ func (it *Table) TakePath(inst *process.Instance, holder uint64) (variables []by
 // definition that has the rest, because the instance may yet be migrated.
 func (it *Table) TaskEnded(inst *process.Instance, task *api.UserTask) {
 	task.Definition = &api.Definition{Key: inst.DefinitionKey}
-	it.Rows.Insert(rows.Annex(task.InstanceKey, rows.AnnexTask).Number(task.Key), it.Encode(task))
+	it.Rows.Insert(rows.Aux(task.InstanceKey, rows.AuxTask).Number(task.Key), it.Encode(task))
 }
 
 // UserTask returns a task, open or ended, or nil if its instance is not kept.
@@ -136,7 +136,7 @@ func (k Kept) OpenOrEndedTask(key uint64) *api.UserTask {
 }
 
 func (it *Table) endedTask(instance, key uint64) *api.UserTask {
-	task := rows.Load[api.UserTask](it.Rows, rows.Annex(instance, rows.AnnexTask).Number(key))
+	task := rows.Load[api.UserTask](it.Rows, rows.Aux(instance, rows.AuxTask).Number(key))
 	if task == nil {
 		return nil
 	}

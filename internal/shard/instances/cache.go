@@ -72,7 +72,7 @@ func (c *instanceCache) blank() *Instance {
 		return &Instance{Instance: new(process.Instance)}
 	}
 	i := c.spare[n]
-	*i = Instance{Instance: i.Instance, row: i.row[:0], replayBuffer: i.replayBuffer[:0], bookmark: i.bookmark[:0]}
+	*i = Instance{Instance: i.Instance, row: i.row[:0], replayBuffer: i.replayBuffer[:0], replayOffset: i.replayOffset[:0]}
 	c.spare = c.spare[:n]
 	return i
 }

@@ -47,7 +47,7 @@ func (c *Check) Add(key, value []byte) error {
 		return c.addInstance(keys.FromAge(key[1:]), value)
 	case table == rows.TableSegment:
 		return c.addSegment(value)
-	case table == rows.TableAnnex && len(key) == kindAt+1+8 && key[kindAt] == rows.AnnexChunk && len(value) > 8:
+	case table == rows.TableAux && len(key) == kindAt+1+8 && key[kindAt] == rows.AuxChunk && len(value) > 8:
 		return c.addChunk(keys.FromAge(key[1:]), rows.Number(key[kindAt+1:]), value[8:])
 	}
 	return nil

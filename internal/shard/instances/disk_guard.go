@@ -12,7 +12,7 @@ import (
 )
 
 // DiskGuard stops the instances that are filling a nearly full disk. It owns the annex rows of kind
-// rows.AnnexGrowth.
+// rows.AuxGrowth.
 //
 // The problem: refusing starts does not keep a disk from filling, because one instance in a loop can
 // write without end. Yet the other live instances must go on, and all replicas must stop the same
@@ -49,7 +49,7 @@ const (
 // growth returns what an instance's bucket holds now, and what is left of its allowance. Its row has the level,
 // the time of the last chunk and, unless that is zero, the allowance.
 func (g *DiskGuard) growth(instance uint64) (level, allowance int64) {
-	row := g.Rows.Get(rows.Annex(instance, rows.AnnexGrowth))
+	row := g.Rows.Get(rows.Aux(instance, rows.AuxGrowth))
 	if row == nil {
 		return 0, 0
 	}
@@ -70,7 +70,7 @@ func (g *DiskGuard) addChunk(instance uint64, model *bpmn.Process, bytes int) {
 	if left := allowance - int64(bytes); left > 0 {
 		row = row.Number(uint64(left))
 	}
-	g.Rows.Put(rows.Annex(instance, rows.AnnexGrowth), row)
+	g.Rows.Put(rows.Aux(instance, rows.AuxGrowth), row)
 }
 
 // AddChild counts a child like a chunk of the instance at the top of its family, because no admission holds it back.

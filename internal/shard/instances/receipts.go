@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// A receipt is what an instance keeps of a request id. This file owns the annex rows of the kind rows.AnnexReceipt.
+// A receipt is what an instance keeps of a request id. This file owns the annex rows of the kind rows.AuxDedupRecord.
 //
 // The problem: a caller is judged by the job or the instance that it addresses, and a request id outlasts both.
 //
@@ -33,42 +33,42 @@ func withCaller(fingerprint uint64, scope *api.Scope) uint64 {
 	return fingerprint
 }
 
-// FileReceipts gives the request ids in some steps rows of their own, so that they are found once
+// SaveDedupRecords gives the request ids in some steps rows of their own, so that they are found once
 // those steps have left the tail.
-func (it *Table) FileReceipts(i *Instance, steps []byte) {
-	for id, receipt := range process.DedupRecords(i.Key, steps) {
-		it.FileReceipt(i, string(id), receipt)
+func (it *Table) SaveDedupRecords(i *Instance, steps []byte) {
+	for id, dedup := range process.DedupRecords(i.Key, steps) {
+		it.SaveDedupRecord(i, string(id), dedup)
 	}
 }
 
-// FileReceipt gives one request id a row. That has the fingerprint without its lowest bit, and then any tenant but the default one.
+// SaveDedupRecord gives one request id a row. That has the fingerprint without its lowest bit, and then any tenant but the default one.
 // Where that bit is set, the row is from an earlier build and its tenant is unknown.
-func (it *Table) FileReceipt(i *Instance, requestID string, receipt process.DedupRecord) {
-	value := rows.NumberValue(receipt.Fingerprint &^ 1)
+func (it *Table) SaveDedupRecord(i *Instance, requestID string, dedup process.DedupRecord) {
+	value := rows.NumberValue(dedup.Fingerprint &^ 1)
 	if tenant := api.TenantOf(i.Model.ID); tenant != api.DefaultTenant {
 		value = append(value, tenant...)
 	}
-	it.Rows.Put(receiptKey(i.Key, receipt.Target, requestID), value)
+	it.Rows.Put(dedupKey(i.Key, dedup.Target, requestID), value)
 }
 
-func receiptKey(instance, target uint64, requestID string) rows.Key {
-	return rows.Annex(instance, rows.AnnexReceipt).Number(target).Text(requestID)
+func dedupKey(instance, target uint64, requestID string) rows.Key {
+	return rows.Aux(instance, rows.AuxDedupRecord).Number(target).Text(requestID)
 }
 
-// receipt returns the fingerprint of the request that was accepted under a request id, or zero, and the instance's tenant if that is known.
-func (it *Table) receipt(i *Instance, key, target uint64, requestID string) (fingerprint uint64, tenant string) {
+// dedup returns the fingerprint of the request that was accepted under a request id, or zero, and the instance's tenant if that is known.
+func (it *Table) dedup(i *Instance, key, target uint64, requestID string) (fingerprint uint64, tenant string) {
 	if i != nil {
 		tenant = api.TenantOf(i.Model.ID)
-		for id, receipt := range process.DedupRecords(key, i.Tail()) {
-			if receipt.Target == target && string(id) == requestID {
-				return receipt.Fingerprint, tenant
+		for id, dedup := range process.DedupRecords(key, i.Tail()) {
+			if dedup.Target == target && string(id) == requestID {
+				return dedup.Fingerprint, tenant
 			}
 		}
 		if i.Head.Chunked == 0 {
 			return 0, tenant
 		}
 	}
-	switch value := it.Rows.Get(receiptKey(key, target, requestID)); {
+	switch value := it.Rows.Get(dedupKey(key, target, requestID)); {
 	case value == nil:
 		return 0, tenant
 	case rows.Number(value)&1 != 0:
@@ -82,7 +82,7 @@ func (it *Table) receipt(i *Instance, key, target uint64, requestID string) (fin
 // instance is no longer kept. queued is the fingerprint of a request with this id that waits for its turn, or zero.
 func (it *Table) Admit(cmd *record.Command, i *Instance, key, queued uint64) (isRepeat bool, refusal state.Result) {
 	target, noun := cmd.Request.Target()
-	first, tenant := it.receipt(i, key, target, cmd.Request.RequestId)
+	first, tenant := it.dedup(i, key, target, cmd.Request.RequestId)
 	first = cmp.Or(queued, first)
 	scope := cmd.Scope
 	own := FingerprintOf(cmd)

@@ -57,7 +57,7 @@ func (it *Table) TimeOfEvent(key, version uint64) (time int64) {
 	if version > chunked {
 		return process.TimeOfEvent(tail, version-chunked-1)
 	}
-	it.Rows.Scan(rows.Annex(key, rows.AnnexChunk).Number(version), rows.Annex(key, rows.AnnexChunk).End(), func(_, chunk []byte) bool {
+	it.Rows.Scan(rows.Aux(key, rows.AuxChunk).Number(version), rows.Aux(key, rows.AuxChunk).End(), func(_, chunk []byte) bool {
 		time = process.TimeOfEvent(chunk[8:], version-rows.Number(chunk))
 		return false
 	})

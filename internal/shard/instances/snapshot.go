@@ -12,7 +12,7 @@ import (
 // pageLimits keep the core of a snapshot to a few KiB for most instances.
 var pageLimits = process.PageLimits{Children: 16, Bytes: 4 << 10}
 
-// pageRows implements process.PageStore with the annex rows of kind rows.AnnexPage. They belong to an
+// pageRows implements process.PageStore with the annex rows of kind rows.AuxPage. They belong to an
 // instance's latest snapshot, and are read on demand.
 type pageRows struct {
 	table    *Table
@@ -20,7 +20,7 @@ type pageRows struct {
 }
 
 func (p pageRows) group(kind byte, group uint64) rows.Key {
-	return rows.Annex(p.instance, rows.AnnexPage).Kind(kind).Number(group)
+	return rows.Aux(p.instance, rows.AuxPage).Kind(kind).Number(group)
 }
 
 func (p pageRows) key(key process.PageKey) rows.Key {
@@ -56,7 +56,7 @@ func (p pageRows) Charge(key process.PageKey, count, size int) {
 
 func (p pageRows) Reopen() *process.Instance {
 	i := p.table.cache.get(p.instance)
-	second := Instance{Head: i.Head, row: bytes.Clone(i.row), tailAt: i.tailAt, bookmark: i.bookmark}
+	second := Instance{Head: i.Head, row: bytes.Clone(i.row), tailAt: i.tailAt, replayOffset: i.replayOffset}
 	p.table.replay(&second, p.instance)
 	p.table.chargeReplay(i)
 	return second.Instance
@@ -64,7 +64,7 @@ func (p pageRows) Reopen() *process.Instance {
 
 // openSnapshot returns an instance as of its latest snapshot, and the size of that snapshot's core.
 func (it *Table) openSnapshot(key, definition uint64) (*process.Instance, int) {
-	core := bytes.Clone(it.Rows.Unmetered.Get(rows.Annex(key, rows.AnnexSnapshot)))
+	core := bytes.Clone(it.Rows.Unmetered.Get(rows.Aux(key, rows.AuxSnapshot)))
 	inst, err := process.Open(key, it.Models.processOf(definition), core, pageRows{it, key})
 	rows.Check(err)
 	return inst, len(core)

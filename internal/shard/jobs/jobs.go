@@ -13,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Queues keeps one queue of open jobs for each job type, in the order of state.JobPlace. It owns rows.TableJob and rows.TableLease.
+// Queues keeps one queue of open jobs for each job type, in the order of state.JobPosition. It owns rows.TableJob and rows.TableLease.
 //
 // A job has a row exactly while its wait is open, its instance is not suspended and no result of it is queued. Leases live
 // in the leader's memory, except as leases.go says, and the leader follows the queues through Effects.Jobs.
@@ -21,25 +21,25 @@ type Queues struct {
 	*state.State
 }
 
-func placeOf(w *process.Wait) state.JobPlace {
+func positionOf(w *process.Wait) state.JobPosition {
 	terms := w.JobTerms()
-	place := state.JobPlace{Since: w.OpenedAt, Key: w.Key, JobLine: state.JobLine{Priority: terms.Priority}}
+	position := state.JobPosition{Since: w.OpenedAt, Key: w.Key, JobLine: state.JobLine{Priority: terms.Priority}}
 	if terms.FairnessKey != "" {
-		place.Group = xxhash.Sum64String(terms.FairnessKey)>>1 | 1
+		position.Group = xxhash.Sum64String(terms.FairnessKey)>>1 | 1
 	}
-	return place
+	return position
 }
 
 // jobKey is small enough to be inlined, so that the key stays on the stack.
-func jobKey(jobType string, p state.JobPlace) rows.Key {
+func jobKey(jobType string, p state.JobPosition) rows.Key {
 	return appendJob(rows.In(rows.TableJob), jobType, p)
 }
 
-func appendJob(key rows.Key, jobType string, p state.JobPlace) rows.Key {
+func appendJob(key rows.Key, jobType string, p state.JobPosition) rows.Key {
 	return appendPlace(key.Text(jobType), p)
 }
 
-func appendPlace(key rows.Key, p state.JobPlace) rows.Key {
+func appendPlace(key rows.Key, p state.JobPosition) rows.Key {
 	if p.JobLine != (state.JobLine{}) {
 		key = key.Time(p.Band()).Number(uint64(math.MaxInt32 - int64(p.Priority))).Number(p.Group)
 	}
@@ -47,14 +47,14 @@ func appendPlace(key rows.Key, p state.JobPlace) rows.Key {
 }
 
 // placeIn undoes appendPlace.
-func placeIn(fields []byte) state.JobPlace {
+func placeIn(fields []byte) state.JobPosition {
 	end := len(fields)
-	place := state.JobPlace{Since: int64(rows.Number(fields[end-16:])), Key: keys.FromAge(fields[end-8:])}
+	position := state.JobPosition{Since: int64(rows.Number(fields[end-16:])), Key: keys.FromAge(fields[end-8:])}
 	if end > 16 {
-		place.Priority = int32(math.MaxInt32 - int64(rows.Number(fields[8:])))
-		place.Group = rows.Number(fields[16:])
+		position.Priority = int32(math.MaxInt32 - int64(rows.Number(fields[8:])))
+		position.Group = rows.Number(fields[16:])
 	}
-	return place
+	return position
 }
 
 func (jq *Queues) Enqueue(inst *process.Instance, w *process.Wait) {
@@ -64,41 +64,41 @@ func (jq *Queues) Enqueue(inst *process.Instance, w *process.Wait) {
 }
 
 func (jq *Queues) insert(inst *process.Instance, w *process.Wait) {
-	place := placeOf(w)
-	jq.Rows.Insert(jobKey(w.Name, place), rows.NumberValue(inst.Key))
-	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place, Queued: true})
+	position := positionOf(w)
+	jq.Rows.Insert(jobKey(w.Name, position), rows.NumberValue(inst.Key))
+	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Position: position, Queued: true})
 }
 
 func (jq *Queues) Dequeue(inst *process.Instance, w *process.Wait) {
-	place := placeOf(w)
+	position := positionOf(w)
 	if !inst.Suspended() {
-		jq.Rows.Delete(jobKey(w.Name, place))
+		jq.Rows.Delete(jobKey(w.Name, position))
 	}
 	jq.dropLease(w)
-	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place})
+	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Position: position})
 }
 
 // Withhold takes an open job out of its queue, if it is there.
-func (jq *Queues) Withhold(w *process.Wait) { jq.withholdAt(w.Name, placeOf(w)) }
+func (jq *Queues) Withhold(w *process.Wait) { jq.withholdAt(w.Name, positionOf(w)) }
 
-func (jq *Queues) withholdAt(jobType string, place state.JobPlace) (wasQueued bool) {
-	wasQueued = jq.Rows.Get(jobKey(jobType, place)) != nil
+func (jq *Queues) withholdAt(jobType string, position state.JobPosition) (wasQueued bool) {
+	wasQueued = jq.Rows.Get(jobKey(jobType, position)) != nil
 	if wasQueued {
-		jq.Rows.Delete(jobKey(jobType, place))
-		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: jobType, Place: place, Withheld: true})
+		jq.Rows.Delete(jobKey(jobType, position))
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: jobType, Position: position, Withheld: true})
 	}
 	return wasQueued
 }
 
 // Restore undoes withhold, unless there is still a reason for that.
 func (jq *Queues) Restore(inst *process.Instance, w *process.Wait) {
-	if !inst.Suspended() && jq.Rows.Get(queuedResultKey(inst, w.Key)) == nil && jq.Rows.Get(jobKey(w.Name, placeOf(w))) == nil {
+	if !inst.Suspended() && jq.Rows.Get(queuedResultKey(inst, w.Key)) == nil && jq.Rows.Get(jobKey(w.Name, positionOf(w))) == nil {
 		jq.insert(inst, w)
 	}
 }
 
 func queuedResultKey(inst *process.Instance, job uint64) rows.Key {
-	return rows.Annex(inst.Key, rows.AnnexJobResult).Number(job)
+	return rows.Aux(inst.Key, rows.AuxJobResult).Number(job)
 }
 
 // Reserve withholds a job because its result is queued, unless it has an earlier one.
@@ -131,32 +131,32 @@ func (jq *Queues) Release(inst *process.Instance, job uint64, requestID string) 
 
 // Update applies an UpdateJob request. A new timeout concerns only the lease, so it is passed to the
 // leader.
-func (jq *Queues) Update(inst *process.Instance, cause process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
+func (jq *Queues) Update(inst *process.Instance, causal process.Cause, op *api.UpdateJob) ([]byte, *process.Refusal) {
 	w := inst.JobWait(op.JobKey)
 	if w == nil {
-		return jq.Runner.UpdateJob(inst, cause, op)
+		return jq.Runner.UpdateJob(inst, causal, op)
 	}
-	before := placeOf(w)
-	step, refusal := jq.Runner.UpdateJob(inst, cause, op)
+	before := positionOf(w)
+	step, refusal := jq.Runner.UpdateJob(inst, causal, op)
 	if inst.JobWait(op.JobKey) == nil { // The step has gone on with other tokens, and those have ended the job.
 		jq.withholdAt(w.Name, before)
 		return step, refusal
 	}
-	if placeOf(w) != before {
+	if positionOf(w) != before {
 		jq.move(inst, w, before)
 	}
 	if refusal == nil {
 		jq.storeLease(inst, w, op)
 	}
 	if refusal == nil && op.Timeout != nil {
-		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Lease: op.Timeout, Definition: inst.DefinitionKey})
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Position: positionOf(w), Lease: op.Timeout, Definition: inst.DefinitionKey})
 	}
 	return step, refusal
 }
 
 // move follows a change of priority. The job keeps its age.
-func (jq *Queues) move(inst *process.Instance, w *process.Wait, from state.JobPlace) {
-	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: placeOf(w), Moved: true})
+func (jq *Queues) move(inst *process.Instance, w *process.Wait, from state.JobPosition) {
+	jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Position: positionOf(w), Moved: true})
 	if jq.withholdAt(w.Name, from) {
 		jq.insert(inst, w)
 	}
@@ -164,7 +164,7 @@ func (jq *Queues) move(inst *process.Instance, w *process.Wait, from state.JobPl
 
 // Jobs visits the queue of a type from a place on. The shard knows nothing of leases, so this
 // includes the jobs that workers hold.
-func (jq *Queues) Jobs(jobType string, from state.JobPlace, visit func(place state.JobPlace, instance uint64) bool) {
+func (jq *Queues) Jobs(jobType string, from state.JobPosition, visit func(position state.JobPosition, instance uint64) bool) {
 	jq.Rows.Scan(jobKey(jobType, from), rows.In(rows.TableJob).Text(jobType).End(), func(key, value []byte) bool {
 		return visit(placeIn(key[rows.SkipText(key, 1):]), rows.Number(value))
 	})

@@ -27,10 +27,10 @@ func (jq *Queues) storeLease(inst *process.Instance, w *process.Wait, op *api.Up
 	if end == 0 || !jq.dropLease(w) && op.StoredLease == nil && op.Timeout == nil {
 		return
 	}
-	place := placeOf(w)
+	place := positionOf(w)
 	jq.Rows.Insert(leaseKey(w), appendPlace(rows.Key(nil).Number(inst.Key).Number(inst.DefinitionKey).Time(end), place))
 	if op.StoredLease != nil {
-		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Place: place, Stored: true, Lease: new(end - jq.Meta.Now), Definition: inst.DefinitionKey})
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Position: place, Stored: true, Lease: new(end - jq.Meta.Now), Definition: inst.DefinitionKey})
 	}
 }
 
@@ -39,7 +39,7 @@ func (jq *Queues) StoredLeases(now int64, visit func(state.JobChange)) {
 	table := rows.In(rows.TableLease)
 	jq.Rows.Scan(table, table.End(), func(key, value []byte) bool {
 		if left := int64(rows.Number(value[16:])) - now; left > 0 {
-			visit(state.JobChange{Type: rows.TextAt(key, 1), Place: placeIn(value[24:]), Stored: true, Lease: &left, Definition: rows.Number(value[8:])})
+			visit(state.JobChange{Type: rows.TextAt(key, 1), Position: placeIn(value[24:]), Stored: true, Lease: &left, Definition: rows.Number(value[8:])})
 		}
 		return true
 	})

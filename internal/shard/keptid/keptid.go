@@ -130,18 +130,18 @@ func (ki *Table) Review(row rows.Key) {
 }
 
 // OnQueryConfirmed receives the time until which an instance is kept, which is zero if it is gone. A row has one query at a time.
-func (ki *Table) OnQueryConfirmed(query *record.InstanceQuery, receipt *record.Receipt) {
+func (ki *Table) OnQueryConfirmed(query *record.InstanceQuery, ack *record.Ack) {
 	id := rows.Load[record.KeptID](ki.Rows, query.Row)
 	switch {
-	case receipt.GetKeptUntil() != 0:
-		ki.Sweeps.At(max(receipt.KeptUntil, ki.Meta.Passed), state.SweepKeptID, query.Row)
+	case ack.GetKeptUntil() != 0:
+		ki.Sweeps.At(max(ack.KeptUntil, ki.Meta.Passed), state.SweepKeptID, query.Row)
 		return
 	case len(id.GetInstances()) > 0 && id.Instances[0] == query.Instance:
 		id.Instances = id.Instances[1:]
 	case query.Reach == nil || len(id.GetReaches()) == 0:
 		return
-	case receipt.GetRest() != 0:
-		id.Reaches[0].FirstSlot = receipt.Rest
+	case ack.GetRest() != 0:
+		id.Reaches[0].FirstSlot = ack.Rest
 	default:
 		id.Reaches = id.Reaches[1:]
 	}

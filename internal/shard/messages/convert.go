@@ -9,15 +9,15 @@ import (
 // Format 2 had no families. Its unfinished work is adopted when its instance is next used, and this file converts the rest.
 
 // Convert makes the waits whose updates are still in the outbox unconfirmed, and gives offers their times.
-func Convert(mb *Mailboxes, mw *Waits) {
+func Convert(mb *CorrelationBuffers, mw *Waits) {
 	for _, key := range mw.Rows.FirstKeys(rows.In(rows.TableUnheard), rows.In(rows.TableUnheard).End(), math.MaxInt) {
 		mw.Rows.Delete(key)
 	}
 	for m := range mw.Outbox.All {
 		switch {
-		case m.Offer != nil:
-			m.Offer.StoredAt = mb.Message(m.Offer.Message).GetPublishedAt()
-			for _, next := range m.Offer.Following {
+		case m.DeliveryAttempt != nil:
+			m.DeliveryAttempt.StoredAt = mb.Message(m.DeliveryAttempt.Message).GetPublishedAt()
+			for _, next := range m.DeliveryAttempt.Following {
 				next.StoredAt = mb.Message(next.Message).GetPublishedAt()
 			}
 			mw.Outbox.Rewrite(m)

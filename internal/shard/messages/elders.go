@@ -17,25 +17,25 @@ import (
 // So the offer to a child is withheld until the mailbox is saved, and from then on while an older member has an unanswered offer of that
 // message or an earlier one. The family's own part is in families/waits.go, for the waits that the mailbox has yet to hear of.
 
-// mayHaveElder reports whether the offer to a subscription is to be withheld at first.
-func (b *mailbox) mayHaveElder(t *record.Subscription) bool {
+// mayHaveOlderRelative reports whether the offer to a subscription is to be withheld at first.
+func (b *buffer) mayHaveOlderRelative(t *record.Subscription) bool {
 	return t.TopInstance != 0 && !t.Once && len(b.Consumers) > 1
 }
 
-// isElder reports whether a subscription, which may be nil, is that of an older instance in another's family.
-func isElder(t, younger *record.Subscription) bool {
+// isOlderRelative reports whether a subscription, which may be nil, is that of an older instance in another's family.
+func isOlderRelative(t, younger *record.Subscription) bool {
 	isKin := t != nil && (t.Instance == younger.TopInstance || t.TopInstance == younger.TopInstance) && keys.Slot(t.Instance) == keys.Slot(younger.Instance)
 	return isKin && keys.Age(t.Instance) < keys.Age(younger.Instance)
 }
 
 // sendWithheld sends the offers that no longer have to wait.
-func (mb *Mailboxes) sendWithheld(b *mailbox) {
+func (mb *CorrelationBuffers) sendWithheld(b *buffer) {
 	for _, consumer := range b.Consumers {
 		isAhead := func(other *record.Consumer) bool {
-			return isElder(other.OfferedTo, consumer.OfferedTo) && other.OfferedPosition <= consumer.OfferedPosition
+			return isOlderRelative(other.AttemptTo, consumer.AttemptTo) && other.AttemptPosition <= consumer.AttemptPosition
 		}
-		if consumer.OfferWithheld && !slices.ContainsFunc(b.Consumers, isAhead) {
-			mb.sendFirstOffer(b, consumer, mb.offered(b, consumer))
+		if consumer.AttemptWithheld && !slices.ContainsFunc(b.Consumers, isAhead) {
+			mb.sendFirstAttempt(b, consumer, mb.inFlightAttempt(b, consumer))
 		}
 	}
 }

@@ -38,38 +38,38 @@ import (
 //  5. A mailbox refuses publications that a loop would not reach in time (extension.go). The loop may be waiting for
 //     the sender, so each refusal counts as a stay until it may be retried. The sender may back off for longer, so for
 //     a loop that stay goes on until the loop has had its next turn, or until a message that can be the retry is accepted.
-const MaxStays = 16
+const MaxIntervals = 16
 
 // noteDeparture extends the messages that are in line, if an update says that a wait has closed and
 // another may follow. Updates may be repeated, and may come in any order.
-func (mb *Mailboxes) noteDeparture(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate, answersOffer bool) {
+func (mb *CorrelationBuffers) noteDeparture(b *buffer, consumer *record.Consumer, update *record.SubscriptionUpdate, answersAttempt bool) {
 	if update.LeftAt == 0 {
 		return
 	}
-	tookLast := answersOffer && update.Took != 0 && update.TookThrough == b.Last
-	lineIsEmpty := consumer.Cursor == b.Last || tookLast && consumer.OfferedTo == nil && !consumer.LeftBehind
+	tookLast := answersAttempt && update.Took != 0 && update.TookThrough == b.Last
+	lineIsEmpty := consumer.Cursor == b.Last || tookLast && consumer.AttemptTo == nil && !consumer.LeftBehind
 	if lineIsEmpty && consumer.SkippedThrough == 0 {
-		dropStays(consumer)
+		dropIntervals(consumer)
 		return
 	}
 	t := update.Subscription
 	if known := mb.findSubscription(b, consumer, t); known != nil {
 		t = known // Only that has the leeway.
 	}
-	if earlier := mb.storedStays(b, consumer, t).GetStays(); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
+	if earlier := mb.storedIntervals(b, consumer, t).GetIntervals(); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
 		consumer.ReturnedAt = max(consumer.ReturnedAt, lastDeparture(earlier), update.LeftAt)
 	}
 	if update.LeftAt > consumer.RefusedAt {
 		consumer.RefusedAt = 0
 	}
-	if answersOffer && update.Took != 0 {
+	if answersAttempt && update.Took != 0 {
 		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
 	}
-	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt, Lag: update.Lag}}, t.CausedBy)
+	mb.addIntervals(b, consumer, t, []*record.SubscriptionInterval{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt, Lag: update.Lag}}, t.CausedBy)
 }
 
-func dropStays(consumer *record.Consumer) {
-	consumer.Stays = nil
+func dropIntervals(consumer *record.Consumer) {
+	consumer.Intervals = nil
 	consumer.Refusals = nil
 	consumer.Reaches = nil
 	consumer.ReturnedAt = 0
@@ -78,11 +78,11 @@ func dropStays(consumer *record.Consumer) {
 	consumer.RefusedAt = 0
 }
 
-// addStays records some stays of a subscription's instance, and the messages that have led to them.
-func (mb *Mailboxes) addStays(b *mailbox, consumer *record.Consumer, t *record.Subscription, added []*record.Stay, causedBy []uint64) {
-	own := mb.addInstanceStays(b, staysKey(b, consumer, t), added, causedBy)
-	for _, stay := range added {
-		consumer.Stays = withStay(consumer.Stays, stay.Since, stay.Until, 0)
+// addIntervals records some stays of a subscription's instance, and the messages that have led to them.
+func (mb *CorrelationBuffers) addIntervals(b *buffer, consumer *record.Consumer, t *record.Subscription, added []*record.SubscriptionInterval, causedBy []uint64) {
+	own := mb.addInstanceIntervals(b, intervalsKey(b, consumer, t), added, causedBy)
+	for _, interval := range added {
+		consumer.Intervals = withInterval(consumer.Intervals, interval.Since, interval.Until, 0)
 	}
 	consumer.Reaches = withReach(consumer.Reaches, own[0].Since, lastDeparture(own), mb.Meta.Now-b.longestLife())
 	mb.extendSkipped(b, consumer, t, lastDeparture(own))
@@ -90,7 +90,7 @@ func (mb *Mailboxes) addStays(b *mailbox, consumer *record.Consumer, t *record.S
 
 // extendSkipped moves the cursor back to the skipped messages and extends them, if a wait had a claim to one.
 // leftAt is the last departure of its instance, whose later stays may have arrived first, when nothing yet joined them to the message.
-func (mb *Mailboxes) extendSkipped(b *mailbox, consumer *record.Consumer, t *record.Subscription, leftAt int64) {
+func (mb *CorrelationBuffers) extendSkipped(b *buffer, consumer *record.Consumer, t *record.Subscription, leftAt int64) {
 	last := mb.lastTaken(b, consumer, t)
 	if last >= consumer.SkippedThrough {
 		return
@@ -108,13 +108,13 @@ func (mb *Mailboxes) extendSkipped(b *mailbox, consumer *record.Consumer, t *rec
 }
 
 // noteRefusal keeps the lines of a mailbox alive until a refused sender may try again, because their instances may be waiting for it.
-func (mb *Mailboxes) noteRefusal(b *mailbox) {
-	if !slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return len(consumer.Stays) > 0 }) {
+func (mb *CorrelationBuffers) noteRefusal(b *buffer) {
+	if !slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return len(consumer.Intervals) > 0 }) {
 		return
 	}
 	until := mb.Meta.Now + api.RetryAfter.Milliseconds()
 	for _, consumer := range b.Consumers {
-		if len(consumer.Stays) > 0 {
+		if len(consumer.Intervals) > 0 {
 			addRefusal(consumer, mb.Meta.Now, until)
 		}
 		if consumer.ReturnedAt != 0 {
@@ -125,12 +125,12 @@ func (mb *Mailboxes) noteRefusal(b *mailbox) {
 }
 
 func addRefusal(consumer *record.Consumer, since, until int64) {
-	consumer.Stays = withStay(consumer.Stays, since, until, 0)
-	consumer.Refusals = withStay(consumer.Refusals, since, until, 0)
+	consumer.Intervals = withInterval(consumer.Intervals, since, until, 0)
+	consumer.Refusals = withInterval(consumer.Refusals, since, until, 0)
 }
 
 // prolongRefusals brings the stays of refusals that have not been retried up to the present. No request is retried after the dedup window.
-func (mb *Mailboxes) prolongRefusals(b *mailbox, now int64) {
+func (mb *CorrelationBuffers) prolongRefusals(b *buffer, now int64) {
 	for _, consumer := range b.Consumers {
 		if since := consumer.RefusedAt; since != 0 {
 			addRefusal(consumer, since, min(now, since+mb.Meta.Settings.DedupWindow))
@@ -140,7 +140,7 @@ func (mb *Mailboxes) prolongRefusals(b *mailbox, now int64) {
 
 // noteAcceptance ends the refusals of which a new message can be the retry. Otherwise a loop that stays away for
 // its own reasons would keep all that is published meanwhile.
-func (mb *Mailboxes) noteAcceptance(b *mailbox) {
+func (mb *CorrelationBuffers) noteAcceptance(b *buffer) {
 	for _, consumer := range b.Consumers {
 		if consumer.RefusedAt+api.RetryAfter.Milliseconds() <= mb.Meta.Now {
 			consumer.RefusedAt = 0
@@ -148,66 +148,66 @@ func (mb *Mailboxes) noteAcceptance(b *mailbox) {
 	}
 }
 
-func staysKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) rows.Key {
-	return b.key.Under(rows.TableStays).Text(consumer.ProcessId).Key(cmp.Or(t.TopInstance, t.Instance))
+func intervalsKey(b *buffer, consumer *record.Consumer, t *record.Subscription) rows.Key {
+	return b.key.Under(rows.TableIntervals).Text(consumer.ProcessId).Key(cmp.Or(t.TopInstance, t.Instance))
 }
 
-// storedStays returns the stays of a subscription's instance that can still extend a message, or nil.
-func (mb *Mailboxes) storedStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) *record.InstanceStays {
-	if len(consumer.Stays) == 0 {
+// storedIntervals returns the stays of a subscription's instance that can still extend a message, or nil.
+func (mb *CorrelationBuffers) storedIntervals(b *buffer, consumer *record.Consumer, t *record.Subscription) *record.InstanceIntervals {
+	if len(consumer.Intervals) == 0 {
 		return nil // The line has been empty since the last departure.
 	}
-	return rows.Load[record.InstanceStays](mb.Rows, staysKey(b, consumer, t))
+	return rows.Load[record.InstanceIntervals](mb.Rows, intervalsKey(b, consumer, t))
 }
 
-// instanceStays adds to storedStays the times of refusal since the first of them.
-func (mb *Mailboxes) instanceStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) (stays []*record.Stay, causedBy []uint64) {
-	row := mb.storedStays(b, consumer, t)
-	stays = row.GetStays()
+// instanceIntervals adds to storedIntervals the times of refusal since the first of them.
+func (mb *CorrelationBuffers) instanceIntervals(b *buffer, consumer *record.Consumer, t *record.Subscription) (intervals []*record.SubscriptionInterval, causedBy []uint64) {
+	row := mb.storedIntervals(b, consumer, t)
+	intervals = row.GetIntervals()
 	for _, refusal := range consumer.Refusals {
-		if len(stays) > 0 && refusal.Until > stays[0].Since {
-			stays = joined(stays, max(refusal.Since, stays[0].Since), refusal.Until, 0)
+		if len(intervals) > 0 && refusal.Until > intervals[0].Since {
+			intervals = joined(intervals, max(refusal.Since, intervals[0].Since), refusal.Until, 0)
 		}
 	}
-	return stays, row.GetCausedBy()
+	return intervals, row.GetCausedBy()
 }
 
-// addInstanceStays adds some stays to an instance's row, and returns all the stays in it.
-func (mb *Mailboxes) addInstanceStays(b *mailbox, key rows.Key, added []*record.Stay, causedBy []uint64) []*record.Stay {
+// addInstanceIntervals adds some stays to an instance's row, and returns all the stays in it.
+func (mb *CorrelationBuffers) addInstanceIntervals(b *buffer, key rows.Key, added []*record.SubscriptionInterval, causedBy []uint64) []*record.SubscriptionInterval {
 	keptUntil := lastDeparture(added) + b.longestLife() + mb.Meta.Settings.DedupWindow
-	row := rows.Load[record.InstanceStays](mb.Rows, key)
+	row := rows.Load[record.InstanceIntervals](mb.Rows, key)
 	if row == nil {
-		row = new(record.InstanceStays)
-		mb.Sweeps.At(keptUntil, state.SweepStays, key)
+		row = new(record.InstanceIntervals)
+		mb.Sweeps.At(keptUntil, state.SweepIntervals, key)
 	}
-	for _, stay := range added {
-		row.Stays = withStay(row.Stays, stay.Since, stay.Until, stay.Lag)
+	for _, interval := range added {
+		row.Intervals = withInterval(row.Intervals, interval.Since, interval.Until, interval.Lag)
 	}
-	row.CausedBy = state.Past{Messages: row.CausedBy}.Join(state.Past{Messages: causedBy}).Messages
+	row.CausedBy = state.CausalHistory{Messages: row.CausedBy}.Join(state.CausalHistory{Messages: causedBy}).Messages
 	row.KeptUntil = max(row.KeptUntil, keptUntil)
 	mb.Rows.Put(key, mb.Encode(row))
-	return row.Stays
+	return row.Intervals
 }
 
-func (b *mailbox) longestLife() int64 { return max(b.LongestLife, b.Newest.GetTimeToLive()) }
+func (b *buffer) longestLife() int64 { return max(b.LongestLife, b.Newest.GetTimeToLive()) }
 
-// ForgetStays deletes an instance's stays, unless later ones have been added since this sweep was scheduled, or
+// ForgetIntervals deletes an instance's stays, unless later ones have been added since this sweep was scheduled, or
 // a suspended instance may yet need them.
-func (mb *Mailboxes) ForgetStays(key rows.Key) {
-	switch stays := rows.Load[record.InstanceStays](mb.Rows, key); {
-	case stays.GetKeptUntil() > mb.Meta.Passed:
-		mb.Sweeps.At(stays.KeptUntil, state.SweepStays, key)
-	case mb.hasPinBefore(key, lastDeparture(stays.GetStays())):
-		mb.Sweeps.At(mb.Meta.Now+mb.IdLife(), state.SweepStays, key)
+func (mb *CorrelationBuffers) ForgetIntervals(key rows.Key) {
+	switch intervals := rows.Load[record.InstanceIntervals](mb.Rows, key); {
+	case intervals.GetKeptUntil() > mb.Meta.Passed:
+		mb.Sweeps.At(intervals.KeptUntil, state.SweepIntervals, key)
+	case mb.hasPinBefore(key, lastDeparture(intervals.GetIntervals())):
+		mb.Sweeps.At(mb.Meta.Now+mb.IdLife(), state.SweepIntervals, key)
 	default:
 		mb.Rows.Delete(key)
 	}
 }
 
 // lastDeparture returns when the last of some stays ended, or zero if there is none.
-func lastDeparture(stays []*record.Stay) (last int64) {
-	for _, stay := range stays {
-		last = max(last, stay.Until)
+func lastDeparture(intervals []*record.SubscriptionInterval) (last int64) {
+	for _, interval := range intervals {
+		last = max(last, interval.Until)
 	}
 	return last
 }
@@ -218,65 +218,67 @@ func lastDeparture(stays []*record.Stay) (last int64) {
 // leastLag leaves out the delays of ordinary work, which the clocks of two shards cannot tell apart.
 const leastLag = 50
 
-func causeOfEnd(stay *record.Stay) int64 {
-	return max(min(stay.Since, stay.Until), stay.Until-stay.Lag)
+func causalOfEnd(interval *record.SubscriptionInterval) int64 {
+	return max(min(interval.Since, interval.Until), interval.Until-interval.Lag)
 }
 
-// staysAsOf returns an instance's stays as they count for one of its waits. It changes them in place.
+// intervalsAsOf returns an instance's stays as they count for one of its waits. It changes them in place.
 // A wait that a migration has opened again owes its whole claim to them.
-func staysAsOf(t *record.Subscription, stays []*record.Stay) []*record.Stay {
-	for _, stay := range stays {
-		if t.Lateness >= leastLag && t.Seniority == 0 && stay.Until > cmp.Or(t.Away.GetUntil(), claimedSince(t)) {
-			stay.Until = causeOfEnd(stay)
+func intervalsAsOf(t *record.Subscription, intervals []*record.SubscriptionInterval) []*record.SubscriptionInterval {
+	for _, interval := range intervals {
+		if t.Lateness >= leastLag && t.Seniority == 0 && interval.Until > cmp.Or(t.Away.GetUntil(), claimedSince(t)) {
+			interval.Until = causalOfEnd(interval)
 		}
 	}
-	return stays
+	return intervals
 }
 
 // joined adds a stay to a list, and joins it with those that it touches without their lags.
-func joined(stays []*record.Stay, since, until, lag int64) []*record.Stay {
-	caused := causeOfEnd(&record.Stay{Since: since, Until: until, Lag: lag})
-	stays = slices.DeleteFunc(stays, func(other *record.Stay) bool {
-		touches := other.Since <= caused && since <= causeOfEnd(other)
+func joined(intervals []*record.SubscriptionInterval, since, until, lag int64) []*record.SubscriptionInterval {
+	caused := causalOfEnd(&record.SubscriptionInterval{Since: since, Until: until, Lag: lag})
+	intervals = slices.DeleteFunc(intervals, func(other *record.SubscriptionInterval) bool {
+		touches := other.Since <= caused && since <= causalOfEnd(other)
 		if touches {
 			since = min(since, other.Since)
 			until = max(until, other.Until)
-			caused = max(caused, causeOfEnd(other))
+			caused = max(caused, causalOfEnd(other))
 		}
 		return touches
 	})
-	return inserted(stays, &record.Stay{Since: since, Until: until, Lag: until - caused})
+	return inserted(intervals, &record.SubscriptionInterval{Since: since, Until: until, Lag: until - caused})
 }
 
-func inserted(stays []*record.Stay, added *record.Stay) []*record.Stay {
-	at, _ := slices.BinarySearchFunc(stays, added.Since, func(stay *record.Stay, since int64) int { return cmp.Compare(stay.Since, since) })
-	return slices.Insert(stays, at, added)
+func inserted(intervals []*record.SubscriptionInterval, added *record.SubscriptionInterval) []*record.SubscriptionInterval {
+	at, _ := slices.BinarySearchFunc(intervals, added.Since, func(interval *record.SubscriptionInterval, since int64) int {
+		return cmp.Compare(interval.Since, since)
+	})
+	return slices.Insert(intervals, at, added)
 }
 
-// withStay is like joined, for a list that is stored and so must stay short.
-func withStay(stays []*record.Stay, since, until, lag int64) []*record.Stay {
-	stays = joined(stays, since, until, lag)
-	if len(stays) <= MaxStays {
-		return stays
+// withInterval is like joined, for a list that is stored and so must stay short.
+func withInterval(intervals []*record.SubscriptionInterval, since, until, lag int64) []*record.SubscriptionInterval {
+	intervals = joined(intervals, since, until, lag)
+	if len(intervals) <= MaxIntervals {
+		return intervals
 	}
-	return mergedWithPrevious(stays, leastTellingAbsence(stays))
+	return mergedWithPrevious(intervals, leastTellingAbsence(intervals))
 }
 
-func mergedWithPrevious(stays []*record.Stay, n int) []*record.Stay {
-	stays[n-1].Until = max(stays[n-1].Until, stays[n].Until)
-	stays[n-1].Lag = stays[n-1].Until - causeOfEnd(stays[n])
-	return slices.Delete(stays, n, n+1)
+func mergedWithPrevious(intervals []*record.SubscriptionInterval, n int) []*record.SubscriptionInterval {
+	intervals[n-1].Until = max(intervals[n-1].Until, intervals[n].Until)
+	intervals[n-1].Lag = intervals[n-1].Until - causalOfEnd(intervals[n])
+	return slices.Delete(intervals, n, n+1)
 }
 
 // withReach adds an instance's reach to a consumer's list. To keep that short, it merges two reaches that ended before
 // the time spent, and so extend nothing any more, or else the two that together are shortest.
-func withReach(reaches []*record.Stay, since, until, spent int64) []*record.Stay {
-	if slices.ContainsFunc(reaches, func(other *record.Stay) bool { return other.Since <= since && until <= other.Until }) {
+func withReach(reaches []*record.SubscriptionInterval, since, until, spent int64) []*record.SubscriptionInterval {
+	if slices.ContainsFunc(reaches, func(other *record.SubscriptionInterval) bool { return other.Since <= since && until <= other.Until }) {
 		return reaches
 	}
-	reaches = slices.DeleteFunc(reaches, func(other *record.Stay) bool { return since <= other.Since && other.Until <= until })
-	reaches = inserted(reaches, &record.Stay{Since: since, Until: until})
-	if len(reaches) <= MaxStays {
+	reaches = slices.DeleteFunc(reaches, func(other *record.SubscriptionInterval) bool { return since <= other.Since && other.Until <= until })
+	reaches = inserted(reaches, &record.SubscriptionInterval{Since: since, Until: until})
+	if len(reaches) <= MaxIntervals {
 		return reaches
 	}
 	chosen := 1
@@ -291,11 +293,11 @@ func withReach(reaches []*record.Stay, since, until, spent int64) []*record.Stay
 // leastTellingAbsence returns the stay before which an absence is best forgotten. That is the oldest absence
 // which is no longer than a later one, because a message that it lets expire does not outlast the later one either.
 // If each is shorter than the one before, it is the last but one, and a message may live longer than it should.
-func leastTellingAbsence(stays []*record.Stay) int {
-	chosen := len(stays) - 2
+func leastTellingAbsence(intervals []*record.SubscriptionInterval) int {
+	chosen := len(intervals) - 2
 	longest := int64(0)
-	for n := len(stays) - 1; n > 0; n-- {
-		absence := stays[n].Since - stays[n-1].Until
+	for n := len(intervals) - 1; n > 0; n-- {
+		absence := intervals[n].Since - intervals[n-1].Until
 		if absence <= longest {
 			chosen = n
 		}
@@ -305,20 +307,20 @@ func leastTellingAbsence(stays []*record.Stay) int {
 }
 
 // expiryThrough returns what some stays make of an expiry.
-func expiryThrough(stays []*record.Stay, expiresAt, timeToLive int64) int64 {
-	for _, stay := range stays {
-		if stay.Since <= expiresAt {
-			expiresAt = max(expiresAt, stay.Until+timeToLive)
+func expiryThrough(intervals []*record.SubscriptionInterval, expiresAt, timeToLive int64) int64 {
+	for _, interval := range intervals {
+		if interval.Since <= expiresAt {
+			expiresAt = max(expiresAt, interval.Until+timeToLive)
 		}
 	}
 	return expiresAt
 }
 
 // earliestReaching is the inverse of expiryThrough. It returns the earliest expiry that some stays extend up to a moment.
-func earliestReaching(stays []*record.Stay, moment, timeToLive int64) int64 {
-	for _, stay := range slices.Backward(stays) {
-		if stay.Until+timeToLive >= moment {
-			moment = min(moment, stay.Since)
+func earliestReaching(intervals []*record.SubscriptionInterval, moment, timeToLive int64) int64 {
+	for _, interval := range slices.Backward(intervals) {
+		if interval.Until+timeToLive >= moment {
+			moment = min(moment, interval.Since)
 		}
 	}
 	return moment
@@ -344,15 +346,15 @@ func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage)
 		return buffered.ExpiresAt
 	}
 	latest := expiryThrough(consumer.Refusals, max(buffered.ExpiresAt, at+buffered.TimeToLive), buffered.TimeToLive)
-	return min(latest, expiryThrough(consumer.Stays, buffered.ExpiresAt, buffered.TimeToLive))
+	return min(latest, expiryThrough(consumer.Intervals, buffered.ExpiresAt, buffered.TimeToLive))
 }
 
 // expiryOf returns when a message expires for the last of the processes that have not taken it. ifSkipped includes those whose
 // cursors have passed it: a wait whose subscription is late moves the cursor back, and may claim it by an extension.
-func (mb *Mailboxes) expiryOf(b *mailbox, msg *record.Message, ifSkipped bool) int64 {
+func (mb *CorrelationBuffers) expiryOf(b *buffer, msg *record.Message, ifSkipped bool) int64 {
 	expiry := msg.ExpiresAt
 	for _, consumer := range b.Consumers {
-		if len(consumer.Stays) > 0 && (ifSkipped || msg.Position > consumer.Cursor) && !takenBy(msg, consumer.ProcessId) {
+		if len(consumer.Intervals) > 0 && (ifSkipped || msg.Position > consumer.Cursor) && !takenBy(msg, consumer.ProcessId) {
 			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
 		}
 	}
@@ -360,7 +362,7 @@ func (mb *Mailboxes) expiryOf(b *mailbox, msg *record.Message, ifSkipped bool) i
 }
 
 // hasLoop reports whether an instance has come back for the messages that are in line.
-func (b *mailbox) hasLoop() bool {
+func (b *buffer) hasLoop() bool {
 	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.ReturnedAt != 0 })
 }
 
@@ -398,16 +400,16 @@ func notePace(consumer *record.Consumer, leftAt int64, taken int) {
 }
 
 // acknowledgedInLine counts the messages that a consumer has yet to be offered, apart from those whose senders are still waiting for it.
-func (b *mailbox) acknowledgedInLine(consumer *record.Consumer) int64 {
+func (b *buffer) acknowledgedInLine(consumer *record.Consumer) int64 {
 	last := b.Last
-	if consumer.HeldFrom != 0 {
-		last = consumer.HeldFrom - 1
+	if consumer.AckDelayedFrom != 0 {
+		last = consumer.AckDelayedFrom - 1
 	}
-	return int64(last) - int64(max(consumer.Cursor, consumer.OfferedPosition))
+	return int64(last) - int64(max(consumer.Cursor, consumer.AttemptPosition))
 }
 
 // overdueConsumer returns a consumer whose line is too long for a new message with some time to live, or nil.
-func (mb *Mailboxes) overdueConsumer(b *mailbox, timeToLive int64) *record.Consumer {
+func (mb *CorrelationBuffers) overdueConsumer(b *buffer, timeToLive int64) *record.Consumer {
 	for _, consumer := range b.Consumers {
 		line := b.acknowledgedInLine(consumer)
 		if consumer.ReturnedAt == 0 || line < LeastLine {
@@ -431,7 +433,7 @@ func (mb *Mailboxes) overdueConsumer(b *mailbox, timeToLive int64) *record.Consu
 
 // hasLiveLine reports whether LeastLine messages at the head of a consumer's line have not expired. Its cursor
 // passes the others only when it comes to them.
-func (mb *Mailboxes) hasLiveLine(b *mailbox, consumer *record.Consumer) bool {
+func (mb *CorrelationBuffers) hasLiveLine(b *buffer, consumer *record.Consumer) bool {
 	var live, searched int
 	mb.ScanBuffer(b, consumer.Cursor, func(buffered *record.BufferedMessage) bool {
 		searched++

@@ -15,10 +15,10 @@ import (
 const maxListedNames, listedPositions, maxListed = 128, 3, 12
 
 // List answers a ListMessages request. Mailboxes are in the order of their names, so it costs one seek for each name in the key's slot.
-func (mb *Mailboxes) List(op *api.ListMessages, now int64) *api.Messages {
+func (mb *CorrelationBuffers) List(op *api.ListMessages, now int64) *api.Messages {
 	slot := keys.SlotOf(mb.Salt, op.CorrelationKey)
 	names := []string{op.Name}
-	all := rows.In(rows.TableMailbox).Slot(slot)
+	all := rows.In(rows.TableBuffer).Slot(slot)
 	for from := rows.Key(bytes.Clone(all)); len(names) < maxListedNames; {
 		found := mb.Rows.FirstKeys(from, all.End(), 1)
 		if len(found) == 0 {

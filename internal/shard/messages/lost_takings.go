@@ -24,31 +24,31 @@ import (
 // The sweep's cursor has the batch's first row, and in step 2 also its last message.
 
 // ReviewDeliveries is that sweep. It returns how many messages it has read.
-func (mb *Mailboxes) ReviewDeliveries(cursor []byte) int {
+func (mb *CorrelationBuffers) ReviewDeliveries(cursor []byte) int {
 	last, from, current := mb.ReadLossCursor(cursor)
 	switch {
 	case !current:
 		return 0
 	case last == 0:
-		return mb.doubtBatch(from)
+		return mb.checkBatch(from)
 	default:
 		return mb.requeueBatch(from, last)
 	}
 }
 
 // messagesFrom returns the keys of a batch of messages.
-func (mb *Mailboxes) messagesFrom(from rows.Key) (found []uint64) {
-	for _, row := range mb.Rows.FirstKeys(from, rows.In(rows.TableMessage).End(), takingsPerEnvelope) {
+func (mb *CorrelationBuffers) messagesFrom(from rows.Key) (found []uint64) {
+	for _, row := range mb.Rows.FirstKeys(from, rows.In(rows.TableMessage).End(), deliveriesPerEnvelope) {
 		found = append(found, keys.FromAge(row[1:]))
 	}
 	return found
 }
 
-func (mb *Mailboxes) doubtBatch(from rows.Key) (read int) {
-	doubts := new(record.Takings)
+func (mb *CorrelationBuffers) checkBatch(from rows.Key) (read int) {
+	checks := new(record.DeliveryRecords)
 	var last uint64
 	for _, key := range mb.messagesFrom(from) {
-		if read > 0 && (mb.Meter.Exhausted() || len(doubts.List) >= takingsPerEnvelope) {
+		if read > 0 && (mb.Meter.Exhausted() || len(checks.List) >= deliveriesPerEnvelope) {
 			break
 		}
 		read++
@@ -56,33 +56,35 @@ func (mb *Mailboxes) doubtBatch(from rows.Key) (read int) {
 		msg := mb.Message(key)
 		for _, d := range msg.Deliveries {
 			if mb.Slots.Contains(keys.Slot(key)) && mb.isInDoubt(msg, d) {
-				doubts.List = append(doubts.List, takingOf(key, msg, d))
+				checks.List = append(checks.List, deliveryRecordOf(key, msg, d))
 			}
 		}
 	}
 	switch {
-	case len(doubts.List) > 0:
-		slices.SortStableFunc(doubts.List, func(a, b *record.Taking) int { return cmp.Compare(a.Delivery.InstanceKey, b.Delivery.InstanceKey) })
-		doubts.Cursor = mb.LossCursor(last, from)
-		mb.sendDoubts(doubts)
+	case len(checks.List) > 0:
+		slices.SortStableFunc(checks.List, func(a, b *record.DeliveryRecord) int {
+			return cmp.Compare(a.Delivery.InstanceKey, b.Delivery.InstanceKey)
+		})
+		checks.Cursor = mb.LossCursor(last, from)
+		mb.sendDeliveryChecks(checks)
 	case read > 0:
-		mb.Sweeps.Soon(state.SweepDoubts, mb.LossCursor(0, rows.After(RowKey(last))))
+		mb.Sweeps.Soon(state.SweepDeliveryChecks, mb.LossCursor(0, rows.After(RowKey(last))))
 	}
 	return read
 }
 
-func (mb *Mailboxes) sendDoubts(doubts *record.Takings) {
-	mb.Outbox.Send(&record.Envelope{Slot: keys.Slot(doubts.List[0].Delivery.InstanceKey), Doubts: doubts})
+func (mb *CorrelationBuffers) sendDeliveryChecks(checks *record.DeliveryRecords) {
+	mb.Outbox.Send(&record.Envelope{Slot: keys.Slot(checks.List[0].Delivery.InstanceKey), DeliveryChecks: checks})
 }
 
-// OnDoubts answers for the first of some takings, and changes nothing. It first lets the shard announce its waits again,
+// OnDeliveryChecks answers for the first of some takings, and changes nothing. It first lets the shard announce its waits again,
 // so that a message finds its wait and does not start an instance instead.
-func (mb *Mailboxes) OnDoubts(doubts *record.Takings) state.Result {
-	if rows.Number(doubts.Cursor) > mb.LatestLoss() || mb.Meta.Losses.GetUnannounced() != nil {
+func (mb *CorrelationBuffers) OnDeliveryChecks(checks *record.DeliveryRecords) state.Result {
+	if rows.Number(checks.Cursor) > mb.LatestLoss() || mb.Meta.Losses.GetUnannounced() != nil {
 		return state.Result{Provisional: true}
 	}
-	receipt := new(record.Receipt)
-	rest := doubts.List
+	ack := new(record.Ack)
+	rest := checks.List
 	for more := true; more; {
 		n := 1
 		for n < len(rest) && rest[n].Delivery.InstanceKey == rest[0].Delivery.InstanceKey {
@@ -90,65 +92,65 @@ func (mb *Mailboxes) OnDoubts(doubts *record.Takings) state.Result {
 		}
 		lost, unread := mb.lookFor(rest[:n])
 		mb.Instances.Release()
-		receipt.LostTakings = append(receipt.LostTakings, lost...)
-		receipt.UnreadTakings = unread
+		ack.LostDeliveries = append(ack.LostDeliveries, lost...)
+		ack.UnreadDeliveries = unread
 		rest = rest[n:]
 		more = len(unread) == 0 && len(rest) > 0 && mb.Slots.Contains(keys.Slot(rest[0].Delivery.InstanceKey)) && !mb.Meter.Exhausted()
 	}
 	for _, t := range rest {
-		receipt.UnreadTakings = append(receipt.UnreadTakings, proto.CloneOf(t))
+		ack.UnreadDeliveries = append(ack.UnreadDeliveries, proto.CloneOf(t))
 	}
-	return state.Result{Receipt: receipt}
+	return state.Result{Ack: ack}
 }
 
-// OnDoubtsAnswered takes the answer. It leaves out a message whose repeat has asked too, since that may have been taken again.
-func (mb *Mailboxes) OnDoubtsAnswered(doubts *record.Takings, receipt *record.Receipt) {
-	if _, _, current := mb.ReadLossCursor(doubts.Cursor); !current {
+// OnDeliveryChecksAnswered takes the answer. It leaves out a message whose repeat has asked too, since that may have been taken again.
+func (mb *CorrelationBuffers) OnDeliveryChecksAnswered(checks *record.DeliveryRecords, ack *record.Ack) {
+	if _, _, current := mb.ReadLossCursor(checks.Cursor); !current {
 		return
 	}
-	unread := receipt.GetUnreadTakings()
-	for n, t := range receipt.GetLostTakings() {
+	unread := ack.GetUnreadDeliveries()
+	for n, t := range ack.GetLostDeliveries() {
 		if n > 0 && mb.Meter.Exhausted() {
-			unread = slices.Concat(receipt.LostTakings[n:], unread) // They are asked about again.
+			unread = slices.Concat(ack.LostDeliveries[n:], unread) // They are asked about again.
 			break
 		}
 		if msg := mb.Message(t.Message); msg != nil && mb.Slots.Contains(keys.Slot(t.Message)) && mb.isInDoubt(msg, t.Delivery) {
-			mb.forgetTaking(msg, t)
+			mb.forgetDelivery(msg, t)
 		}
 	}
 	if len(unread) > 0 {
-		mb.sendDoubts(&record.Takings{List: unread, Cursor: doubts.Cursor})
+		mb.sendDeliveryChecks(&record.DeliveryRecords{List: unread, Cursor: checks.Cursor})
 	} else {
-		mb.Sweeps.Soon(state.SweepDoubts, doubts.Cursor)
+		mb.Sweeps.Soon(state.SweepDeliveryChecks, checks.Cursor)
 	}
 }
 
-func (mb *Mailboxes) requeueBatch(from rows.Key, last uint64) (read int) {
+func (mb *CorrelationBuffers) requeueBatch(from rows.Key, last uint64) (read int) {
 	for _, key := range mb.messagesFrom(from) {
 		if bytes.Compare(RowKey(key), RowKey(last)) > 0 {
 			break
 		}
 		if read > 0 && mb.Meter.Exhausted() {
-			mb.Sweeps.Soon(state.SweepDoubts, mb.LossCursor(last, RowKey(key)))
+			mb.Sweeps.Soon(state.SweepDeliveryChecks, mb.LossCursor(last, RowKey(key)))
 			return read
 		}
 		if msg := mb.Message(key); msg.LostByTaker && mb.Slots.Contains(keys.Slot(key)) && !mb.requeue(key, msg) {
-			mb.Sweeps.At(mb.Meta.Now, state.SweepDoubts, mb.LossCursor(last, RowKey(key)))
+			mb.Sweeps.At(mb.Meta.Now, state.SweepDeliveryChecks, mb.LossCursor(last, RowKey(key)))
 			return read
 		}
 		read++
 	}
-	mb.Sweeps.Soon(state.SweepDoubts, mb.LossCursor(0, rows.After(RowKey(last))))
+	mb.Sweeps.Soon(state.SweepDeliveryChecks, mb.LossCursor(0, rows.After(RowKey(last))))
 	return read
 }
 
 // requeue gives a message a second place in its buffer, and reports false if that has to wait. The message counts as
 // acknowledged. So one that has expired must not get behind one that a consumer holds, where it would not expire.
-func (mb *Mailboxes) requeue(key uint64, msg *record.Message) bool {
+func (mb *CorrelationBuffers) requeue(key uint64, msg *record.Message) bool {
 	b := mb.loadFor(key, msg)
 	hasExpired := isPast(msg, msg.ExpiresAt, mb.Meta.Now)
-	holds := func(consumer *record.Consumer) bool { return consumer.HeldFrom != 0 }
-	if mb.awaitsRecall() || b.offering(msg) || hasExpired && slices.ContainsFunc(b.Consumers, holds) {
+	holds := func(consumer *record.Consumer) bool { return consumer.AckDelayedFrom != 0 }
+	if mb.awaitsReconciliation() || b.attempting(msg) || hasExpired && slices.ContainsFunc(b.Consumers, holds) {
 		return false
 	}
 	again := proto.CloneOf(mb.bufferedAfter(b, msg.Position-1))

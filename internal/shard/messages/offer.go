@@ -32,80 +32,80 @@ const (
 	followingGrowth   = 4
 )
 
-// offer sends a message, and perhaps those after it, to a subscription.
-func (mb *Mailboxes) offer(b *mailbox, consumer *record.Consumer, next match) {
+// attempt sends a message, and perhaps those after it, to a subscription.
+func (mb *CorrelationBuffers) attempt(b *buffer, consumer *record.Consumer, next match) {
 	t := next.subscription
 	buffered := next.buffered
-	if consumer.OfferedTo != nil {
-		panic(fmt.Sprintf("shard: message %d is offered to %q while message %d still is", buffered.Message, consumer.ProcessId, consumer.OfferedMessage))
+	if consumer.AttemptTo != nil {
+		panic(fmt.Sprintf("shard: message %d is offered to %q while message %d still is", buffered.Message, consumer.ProcessId, consumer.AttemptMessage))
 	}
-	consumer.OfferedTo = t
-	consumer.OfferedMessage = buffered.Message
-	consumer.OfferedPosition = buffered.Position
-	consumer.OfferedThrough = buffered.Position
-	consumer.OfferSerial = mb.NextSerial()
-	consumer.OfferedAfterLoss = mb.LatestLoss()
-	consumer.OfferedAt = mb.Meta.Now
-	consumer.OfferWithheld = b.mayHaveElder(t)
-	if !consumer.OfferWithheld {
-		mb.sendFirstOffer(b, consumer, next)
+	consumer.AttemptTo = t
+	consumer.AttemptMessage = buffered.Message
+	consumer.AttemptPosition = buffered.Position
+	consumer.AttemptThrough = buffered.Position
+	consumer.AttemptSerial = mb.NextSerial()
+	consumer.AttemptAfterLoss = mb.LatestLoss()
+	consumer.AttemptedAt = mb.Meta.Now
+	consumer.AttemptWithheld = b.mayHaveOlderRelative(t)
+	if !consumer.AttemptWithheld {
+		mb.sendFirstAttempt(b, consumer, next)
 	}
 }
 
-// offered returns what a consumer's first offer, which must exist, was made of.
-func (mb *Mailboxes) offered(b *mailbox, consumer *record.Consumer) match {
-	return match{consumer.OfferedTo, mb.bufferedAfter(b, consumer.OfferedPosition-1), mb.Message(consumer.OfferedMessage)}
+// inFlightAttempt returns what a consumer's first offer, which must exist, was made of.
+func (mb *CorrelationBuffers) inFlightAttempt(b *buffer, consumer *record.Consumer) match {
+	return match{consumer.AttemptTo, mb.bufferedAfter(b, consumer.AttemptPosition-1), mb.Message(consumer.AttemptMessage)}
 }
 
-func (mb *Mailboxes) sendFirstOffer(b *mailbox, consumer *record.Consumer, next match) {
+func (mb *CorrelationBuffers) sendFirstAttempt(b *buffer, consumer *record.Consumer, next match) {
 	t := next.subscription
-	consumer.OfferWithheld = false
-	m := mb.offerEnvelope(b, consumer, next, consumer.OfferSerial)
+	consumer.AttemptWithheld = false
+	m := mb.attemptEnvelope(b, consumer, next, consumer.AttemptSerial)
 	mayPassOver := t.TakenBefore != 0 && api.HasReceivers(m.Variables)
 	if (t.Returns || t.StaysOpen) && !t.Once || mayPassOver {
 		mb.addFollowing(b, consumer, m)
 	}
-	if following := m.Offer.Following; len(following) > 0 {
-		consumer.OfferedThrough = following[len(following)-1].Position
+	if following := m.DeliveryAttempt.Following; len(following) > 0 {
+		consumer.AttemptThrough = following[len(following)-1].Position
 	}
-	mb.sendOffer(consumer, m)
+	mb.sendAttempt(consumer, m)
 }
 
-func (mb *Mailboxes) offerEnvelope(b *mailbox, consumer *record.Consumer, next match, serial uint64) *record.Envelope {
-	offer := mb.Offers.New(mb.Turn, record.Offer{
+func (mb *CorrelationBuffers) attemptEnvelope(b *buffer, consumer *record.Consumer, next match, serial uint64) *record.Envelope {
+	attempt := mb.Attempts.New(mb.Turn, record.DeliveryAttempt{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId, Subscription: next.subscription,
 		Message: next.buffered.Message, MessageId: next.message.MessageId, Position: next.buffered.Position, StoredAt: storedAt(next.buffered),
 		HasTimeToLive: next.buffered.TimeToLive > 0, StoredSerial: next.buffered.StoredSerial,
-		Serial: serial, HeldFrom: consumer.HeldFrom, HandedThrough: consumer.HandedThrough,
+		Serial: serial, AckDelayedFrom: consumer.AckDelayedFrom, HandedThrough: consumer.HandedThrough,
 		NothingOwed: !mayOweAcknowledged(consumer), AfterLoss: mb.LatestLoss(),
 	})
-	return mb.Envelopes.New(mb.Turn, record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, Offer: offer})
+	return mb.Envelopes.New(mb.Turn, record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, DeliveryAttempt: attempt})
 }
 
-// sendOffer makes an offer a part of the holds of its unacknowledged messages.
-func (mb *Mailboxes) sendOffer(consumer *record.Consumer, m *record.Envelope) {
-	var publications state.Cause
+// sendAttempt makes an offer a part of the holds of its unacknowledged messages.
+func (mb *CorrelationBuffers) sendAttempt(consumer *record.Consumer, m *record.Envelope) {
+	var publications state.CausalContext
 	include := func(message, position uint64) {
-		if isHeld(consumer, position) {
-			publications.Holds = append(publications.Holds, message)
+		if isAckDelayed(consumer, position) {
+			publications.Barriers = append(publications.Barriers, message)
 		}
 	}
-	include(m.Offer.Message, m.Offer.Position)
-	for _, next := range m.Offer.Following {
+	include(m.DeliveryAttempt.Message, m.DeliveryAttempt.Position)
+	for _, next := range m.DeliveryAttempt.Following {
 		include(next.Message, next.Position)
 	}
 	if mb.LatestLoss() != 0 {
 		// This may replace the same offer with a longer run, which the instance may have taken.
-		replaced := mb.Outbox.Pending(m).GetCause().GetHolds()
-		publications.Holds = slices.Compact(slices.Sorted(slices.Values(append(publications.Holds, replaced...))))
+		replaced := mb.Outbox.Pending(m).GetCausal().GetBarriers()
+		publications.Barriers = slices.Compact(slices.Sorted(slices.Values(append(publications.Barriers, replaced...))))
 	}
 	mb.Outbox.SendFor(publications, m)
 }
 
 // addFollowing adds to an offer the messages after its first. It leaves one for each other
 // subscription in the queue.
-func (mb *Mailboxes) addFollowing(b *mailbox, consumer *record.Consumer, m *record.Envelope) {
-	o := m.Offer
+func (mb *CorrelationBuffers) addFollowing(b *buffer, consumer *record.Consumer, m *record.Envelope) {
+	o := m.DeliveryAttempt
 	behind := b.Last - o.Position
 	if behind <= consumer.Queued {
 		return
@@ -131,7 +131,7 @@ func (mb *Mailboxes) addFollowing(b *mailbox, consumer *record.Consumer, m *reco
 	})
 }
 
-func carries(o *record.Offer, message uint64) bool {
+func carries(o *record.DeliveryAttempt, message uint64) bool {
 	return o.Message == message || slices.ContainsFunc(o.Following, func(f *record.FollowingMessage) bool { return f.Message == message })
 }
 
@@ -164,7 +164,7 @@ type match struct {
 }
 
 // nextMatch chooses the next offer of a consumer that has a subscription.
-func (mb *Mailboxes) nextMatch(b *mailbox, consumer *record.Consumer) match {
+func (mb *CorrelationBuffers) nextMatch(b *buffer, consumer *record.Consumer) match {
 	first := consumer.First
 	oldest, msg := mb.nextForWait(b, consumer, claimOfProcess(consumer))
 	if oldest == nil {
@@ -202,7 +202,7 @@ func (mb *Mailboxes) nextMatch(b *mailbox, consumer *record.Consumer) match {
 // searchQueue looks behind the first subscription for one that may take a skipped message. The first may take none
 // after the position searchedAfter. The search goes on from where it last stopped. If the meter is exhausted, a sweep
 // continues it, for which pending is any message of the mailbox.
-func (mb *Mailboxes) searchQueue(b *mailbox, consumer *record.Consumer, searchedAfter, pending uint64) match {
+func (mb *CorrelationBuffers) searchQueue(b *buffer, consumer *record.Consumer, searchedAfter, pending uint64) match {
 	for {
 		page := mb.unsearched(b, consumer)
 		for _, t := range page {
@@ -223,13 +223,13 @@ func (mb *Mailboxes) searchQueue(b *mailbox, consumer *record.Consumer, searched
 }
 
 // skippedMatch finds the oldest skipped message that a subscription behind the first may take.
-func (mb *Mailboxes) skippedMatch(b *mailbox, consumer *record.Consumer, t *record.Subscription, searchedAfter uint64) match {
+func (mb *CorrelationBuffers) skippedMatch(b *buffer, consumer *record.Consumer, t *record.Subscription, searchedAfter uint64) match {
 	after := max(mb.lastTaken(b, consumer, t), consumer.Cursor)
 	if after >= consumer.SkippedThrough {
 		return match{}
 	}
 	c := mb.claimOf(b, consumer, t)
-	if len(c.Stays) == 0 && after >= searchedAfter && len(consumer.First.CausedBy) == 0 && consumer.First.Away == nil && c.Since >= claimedSince(consumer.First) {
+	if len(c.Intervals) == 0 && after >= searchedAfter && len(consumer.First.CausedBy) == 0 && consumer.First.Away == nil && c.Since >= claimedSince(consumer.First) {
 		return match{} // The first subscription may take all that t may.
 	}
 	buffered, msg := mb.Walk(b, after, c, c.wants, func(uint64, int64) {})
@@ -240,7 +240,7 @@ func (mb *Mailboxes) skippedMatch(b *mailbox, consumer *record.Consumer, t *reco
 }
 
 // unsearched returns the next page of the subscriptions that searchQueue has not ruled out, in order.
-func (mb *Mailboxes) unsearched(b *mailbox, consumer *record.Consumer) (page []*record.Subscription) {
+func (mb *CorrelationBuffers) unsearched(b *buffer, consumer *record.Consumer) (page []*record.Subscription) {
 	prefix := b.key.Under(rows.TableMessageSubscription).Text(consumer.ProcessId)
 	mb.Rows.Scan(slices.Concat(prefix, consumer.SearchFrom), prefix.End(), func(_, value []byte) bool {
 		t := new(record.Subscription)
@@ -269,12 +269,12 @@ func noteSkipped(consumer *record.Consumer, position uint64) {
 }
 
 // lastTakenKey includes the first message, because a row can outlast its mailbox, and the positions of the next begin again.
-func lastTakenKey(b *mailbox, consumer *record.Consumer, instance uint64) rows.Key {
+func lastTakenKey(b *buffer, consumer *record.Consumer, instance uint64) rows.Key {
 	return b.key.Under(rows.TableLastTaken).Text(consumer.ProcessId).Key(instance).Key(b.FirstMessage)
 }
 
 // lastTaken returns a position up to which a subscription may be offered no message, because its instance may have taken a later one.
-func (mb *Mailboxes) lastTaken(b *mailbox, consumer *record.Consumer, t *record.Subscription) uint64 {
+func (mb *CorrelationBuffers) lastTaken(b *buffer, consumer *record.Consumer, t *record.Subscription) uint64 {
 	if consumer.SkippedThrough == 0 {
 		return 0 // No message has been overtaken.
 	}
@@ -282,7 +282,7 @@ func (mb *Mailboxes) lastTaken(b *mailbox, consumer *record.Consumer, t *record.
 }
 
 // recordedTaken returns the position in an instance's row, or zero if it has none.
-func (mb *Mailboxes) recordedTaken(b *mailbox, consumer *record.Consumer, instance uint64) uint64 {
+func (mb *CorrelationBuffers) recordedTaken(b *buffer, consumer *record.Consumer, instance uint64) uint64 {
 	if row := mb.Rows.Get(lastTakenKey(b, consumer, instance)); row != nil {
 		return rows.Number(row)
 	}
@@ -291,7 +291,7 @@ func (mb *Mailboxes) recordedTaken(b *mailbox, consumer *record.Consumer, instan
 
 // noteTaken records that an instance has taken the message at a position. A mailbox's only message overtakes
 // nothing, and its own row says who has had it.
-func (mb *Mailboxes) noteTaken(b *mailbox, consumer *record.Consumer, instance, position uint64) {
+func (mb *CorrelationBuffers) noteTaken(b *buffer, consumer *record.Consumer, instance, position uint64) {
 	if b.OlderCount > 0 {
 		mb.Rows.Put(lastTakenKey(b, consumer, instance), rows.NumberValue(position))
 	}
@@ -299,7 +299,7 @@ func (mb *Mailboxes) noteTaken(b *mailbox, consumer *record.Consumer, instance, 
 
 // noteStarted records that the message at a position has started an instance. That instance has overtaken
 // the earlier messages which could not start it, such as those from before its process was deployed, unless one is for its waits.
-func (mb *Mailboxes) noteStarted(b *mailbox, consumer *record.Consumer, instance, position uint64) {
+func (mb *CorrelationBuffers) noteStarted(b *buffer, consumer *record.Consumer, instance, position uint64) {
 	if consumer.LeftForWait > consumer.Cursor {
 		return
 	}
@@ -311,7 +311,7 @@ func (mb *Mailboxes) noteStarted(b *mailbox, consumer *record.Consumer, instance
 
 // forgetLastTaken deletes the rows that name a message which has just left the buffer. If any other message is
 // left, it returns their keys instead.
-func (mb *Mailboxes) forgetLastTaken(b *mailbox, msg *record.Message) (kept [][]byte) {
+func (mb *CorrelationBuffers) forgetLastTaken(b *buffer, msg *record.Message) (kept [][]byte) {
 	for _, delivery := range msg.Deliveries {
 		consumer := b.Consumer(delivery.ProcessId)
 		last := mb.recordedTaken(b, consumer, delivery.InstanceKey)
@@ -327,4 +327,4 @@ func (mb *Mailboxes) forgetLastTaken(b *mailbox, msg *record.Message) (kept [][]
 }
 
 // DeleteLastTaken deletes a row that forgetLastTaken has returned.
-func (mb *Mailboxes) DeleteLastTaken(row []byte) { mb.Rows.Delete(row) }
+func (mb *CorrelationBuffers) DeleteLastTaken(row []byte) { mb.Rows.Delete(row) }

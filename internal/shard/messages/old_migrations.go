@@ -25,7 +25,7 @@ const wasReplaced = "\x02"
 // RerouteInTurn has an instance replace its stranded waits, if it may have any.
 func (mw *Waits) RerouteInTurn(i *instances.Instance) {
 	if i.MayHaveStrandedWaits() {
-		mw.CausedBy(mw.Unheld(), func() { mw.Families.Submit(i, &record.Input{Reroute: true}) })
+		mw.CausedBy(mw.WithoutBarrier(), func() { mw.CallTrees.Submit(i, &record.Input{Reroute: true}) })
 	}
 }
 

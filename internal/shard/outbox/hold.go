@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Holds keeps a reply back until the consequences of its request are in place. It owns rows.TableHold.
+// ReplyBarriers keeps a reply back until the consequences of its request are in place. It owns rows.TableBarrier.
 //
 // The problem: a client sends its next request as soon as it has a reply, and that must find what the first has
 // brought about. But a step reaches other shards only by envelopes, which the next request could overtake.
@@ -27,71 +27,71 @@ import (
 //     They are all in its own slot, so a split never divides them.
 //  3. The receiver of an envelope replies as soon as it has stored it. If its own hold stands then, a Settle takes
 //     the envelope's place in the outbox, and the reply to that waits.
-//  4. The leader keeps a reply until the hold's name appears in Effects.Released and Shard.HoldStands is false.
+//  4. The leader keeps a reply until the hold's name appears in Effects.Released and Shard.BarrierIsPending is false.
 //
 // The hold of a message or a signal is named by its key, and also stands while that is being delivered.
-type Holds struct {
+type ReplyBarriers struct {
 	*state.State
 	// OnFanoutSettled is told when a hold ends that a fan-out waits for.
-	OnFanoutSettled func(fanout, hold uint64)
+	OnFanoutSettled func(fanout, barrier uint64)
 
 	// loaded has the holds that the running command has yet to write. So a hold
 	// that ends within its command costs no row.
-	loaded reuse.Table[hold]
+	loaded reuse.Table[barrier]
 	// sole is the last hold that Save has stored with one envelope as its only part.
 	sole struct{ name, envelope uint64 }
 	// rowless is a hold that the running commit knows to have no row. Most commands concern only one.
 	rowless uint64
 	// stored is what Read has last decoded.
-	stored record.Hold
+	stored record.ReplyBarrier
 }
 
-type hold struct {
-	record.Hold
+type barrier struct {
+	record.ReplyBarrier
 	name   uint64
 	stored bool
 	// envelope is the serial of an envelope, if the last change was to add that.
 	envelope uint64
 }
 
-// madeUp is set in the name of a hold that is not a message's or a signal's. No key has this bit.
-const madeUp = 1 << 63
+// synthetic is set in the name of a hold that is not a message's or a signal's. No key has this bit.
+const synthetic = 1 << 63
 
 // IsOfDelivery reports whether a hold is a message's or a signal's.
-func IsOfDelivery(name uint64) bool { return name&madeUp == 0 }
+func IsOfDelivery(name uint64) bool { return name&synthetic == 0 }
 
-// HoldOfStart names the hold of a request by the key that it has been given.
-func HoldOfStart(key uint64) uint64 { return madeUp | key }
+// BarrierOfStart names the hold of a request by the key that it has been given.
+func BarrierOfStart(key uint64) uint64 { return synthetic | key }
 
-// HoldFor names the hold of a request, by what it addresses and its id.
-func HoldFor(slot uint32, target uint64, id string) uint64 {
-	return holdNamed(slot, xxhash.Sum64(append(make(rows.Key, 0, 128).Number(target), id...)))
+// BarrierFor names the hold of a request, by what it addresses and its id.
+func BarrierFor(slot uint32, target uint64, id string) uint64 {
+	return barrierNamed(slot, xxhash.Sum64(append(make(rows.Key, 0, 128).Number(target), id...)))
 }
 
-// HoldOfEnvelope names the hold that an envelope gets from its receiver. An envelope that replaces another gets its own, since
+// BarrierOfEnvelope names the hold that an envelope gets from its receiver. An envelope that replaces another gets its own, since
 // it may follow from that one's consequences. Only an offer that is made again shares the hold of the first.
-func HoldOfEnvelope(m *record.Envelope) uint64 {
+func BarrierOfEnvelope(m *record.Envelope) uint64 {
 	name := AppendKey(make(rows.Key, 0, 128), m)
-	if m.Offer == nil {
+	if m.DeliveryAttempt == nil {
 		name = name.Number(m.Serial)
 	}
-	return holdNamed(m.Slot, xxhash.Sum64(name))
+	return barrierNamed(m.Slot, xxhash.Sum64(name))
 }
 
-func holdNamed(slot uint32, hash uint64) uint64 {
-	return madeUp | keys.New(slot, 0) | hash%keys.New(1, 0)
+func barrierNamed(slot uint32, hash uint64) uint64 {
+	return synthetic | keys.New(slot, 0) | hash%keys.New(1, 0)
 }
 
-func SlotOfHold(name uint64) uint32 { return keys.Slot(name &^ madeUp) }
+func SlotOfBarrier(name uint64) uint32 { return keys.Slot(name &^ synthetic) }
 
-func holdKey(name uint64) rows.Key { return rows.In(rows.TableHold).Number(name) }
+func barrierKey(name uint64) rows.Key { return rows.In(rows.TableBarrier).Number(name) }
 
 // Begin says that a hold is named by a new key, and so has no row. A commit calls it with zero.
-func (ht *Holds) Begin(name uint64) { ht.rowless = name }
+func (ht *ReplyBarriers) Begin(name uint64) { ht.rowless = name }
 
-func (ht *Holds) row(name uint64) (row []byte) {
+func (ht *ReplyBarriers) row(name uint64) (row []byte) {
 	if name != ht.rowless {
-		row = ht.Rows.Get(holdKey(name))
+		row = ht.Rows.Get(barrierKey(name))
 	}
 	if row == nil {
 		ht.rowless = name
@@ -100,19 +100,21 @@ func (ht *Holds) row(name uint64) (row []byte) {
 }
 
 // Read returns a hold without loading it for a change. The result is valid until the next call.
-func (ht *Holds) Read(name uint64) *record.Hold {
+func (ht *ReplyBarriers) Read(name uint64) *record.ReplyBarrier {
 	if h := ht.loaded.Get(name); h != nil {
-		return &h.Hold
+		return &h.ReplyBarrier
 	}
-	ht.stored = record.Hold{}
+	ht.stored = record.ReplyBarrier{}
 	rows.Decode(ht.row(name), &ht.stored)
 	return &ht.stored
 }
 
 // Change returns a hold that is written at the end of the command, unless it has no parts by then.
-func (ht *Holds) Change(name uint64) *record.Hold { return &ht.change(name).Hold }
+func (ht *ReplyBarriers) Change(name uint64) *record.ReplyBarrier {
+	return &ht.change(name).ReplyBarrier
+}
 
-func (ht *Holds) change(name uint64) *hold {
+func (ht *ReplyBarriers) change(name uint64) *barrier {
 	h := ht.loaded.Get(name)
 	if h == nil {
 		row := ht.row(name)
@@ -125,14 +127,14 @@ func (ht *Holds) change(name uint64) *hold {
 	return h
 }
 
-func (ht *Holds) noteEnvelope(names []uint64, serial uint64) {
+func (ht *ReplyBarriers) noteEnvelope(names []uint64, serial uint64) {
 	if len(names) == 1 {
 		ht.change(names[0]).envelope = serial
 	}
 }
 
 // Awaits returns the serial of the one envelope that a hold waits for, if the command that is ending has sent that after some serial. Otherwise it returns zero.
-func (ht *Holds) Awaits(name, after uint64) uint64 {
+func (ht *ReplyBarriers) Awaits(name, after uint64) uint64 {
 	if ht.sole.name != name || ht.sole.envelope <= after {
 		return 0
 	}
@@ -140,31 +142,31 @@ func (ht *Holds) Awaits(name, after uint64) uint64 {
 }
 
 // Add gives each of some holds one more part.
-func (ht *Holds) Add(names []uint64) {
+func (ht *ReplyBarriers) Add(names []uint64) {
 	for _, name := range names {
 		ht.Change(name).Parts++
 	}
 }
 
 // Remove undoes add.
-func (ht *Holds) Remove(names []uint64) {
+func (ht *ReplyBarriers) Remove(names []uint64) {
 	for _, name := range names {
 		h := ht.Change(name)
 		if h.Parts == 0 {
-			panic(fmt.Sprintf("shard: the hold %#x in slot %d loses a part that it does not have", name, SlotOfHold(name)))
+			panic(fmt.Sprintf("shard: the hold %#x in slot %d loses a part that it does not have", name, SlotOfBarrier(name)))
 		}
 		h.Parts--
 	}
 }
 
 // Counts reports whether a hold has any part, apart from the envelopes that some confirmations have settled.
-func (ht *Holds) Counts(name uint64, unlogged ...*record.Confirmation) bool {
+func (ht *ReplyBarriers) Counts(name uint64, unlogged ...*record.Confirmation) bool {
 	parts := int(ht.Read(name).GetParts())
 	if parts > len(unlogged) {
 		return true
 	}
 	for _, c := range unlogged {
-		if row := ht.Rows.Get(c.OutboxKey); row != nil && SerialOf(row) == c.Serial && IsSettled(c.Receipt) {
+		if row := ht.Rows.Get(c.OutboxKey); row != nil && SerialOf(row) == c.Serial && IsSettled(c.Ack) {
 			parts--
 		}
 	}
@@ -172,12 +174,12 @@ func (ht *Holds) Counts(name uint64, unlogged ...*record.Confirmation) bool {
 }
 
 // IsSettled reports whether nothing is left of an envelope with some receipt, which may be nil.
-func IsSettled(r *record.Receipt) bool {
+func IsSettled(r *record.Ack) bool {
 	return r.GetUnsettled() == 0 && r.GetOwed() == nil && r.GetRest() == 0 && r.GetStarted() == 0
 }
 
 // Save writes the holds that have changed, and announces those without parts. That can send envelopes.
-func (ht *Holds) Save() {
+func (ht *ReplyBarriers) Save() {
 	for next := 0; next < len(ht.loaded.All); next++ {
 		h := ht.loaded.All[next]
 		if h.Parts == 1 && !h.stored {
@@ -188,13 +190,13 @@ func (ht *Holds) Save() {
 		}
 		switch {
 		case h.Parts > 0 && h.stored:
-			ht.Rows.Put(holdKey(h.name), ht.Encode(h))
+			ht.Rows.Put(barrierKey(h.name), ht.Encode(h))
 			ht.Effects.Changed = append(ht.Effects.Changed, h.name)
 		case h.Parts > 0:
-			ht.Rows.Insert(holdKey(h.name), ht.Encode(h))
+			ht.Rows.Insert(barrierKey(h.name), ht.Encode(h))
 			ht.rowless = 0
 		case h.stored:
-			ht.Rows.Delete(holdKey(h.name))
+			ht.Rows.Delete(barrierKey(h.name))
 		}
 		ht.loaded.Forget(h.name)
 		if h.Parts == 0 {
@@ -204,7 +206,7 @@ func (ht *Holds) Save() {
 	ht.loaded.Clear()
 }
 
-func (ht *Holds) end(h *hold) {
+func (ht *ReplyBarriers) end(h *barrier) {
 	ht.Effects.Released = append(ht.Effects.Released, h.name)
 	if h.Fanout != 0 {
 		ht.OnFanoutSettled(h.Fanout, h.name)
@@ -212,7 +214,7 @@ func (ht *Holds) end(h *hold) {
 }
 
 // JoinFanout has a fan-out wait for a hold that the running command has used, and reports false if there is none or it does already.
-func (ht *Holds) JoinFanout(name, fanout uint64) bool {
+func (ht *ReplyBarriers) JoinFanout(name, fanout uint64) bool {
 	h := ht.loaded.Get(name)
 	if h == nil || h.Fanout != 0 {
 		return false

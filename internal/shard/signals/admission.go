@@ -57,9 +57,9 @@ const (
 
 	// guessedDelivery is the guess for each subscriber, of which there may be RecountAfter more than reported.
 	guessedDelivery = Millisecond
-	// A signal is put off for at most maxReceiptWait, so a shard that is down holds up no other for long.
+	// A signal is put off for at most maxAckWait, so a shard that is down holds up no other for long.
 	// A name that has had no signal for cheapFor may have got costly subscribers meanwhile.
-	maxReceiptWait, cheapFor = 500 * Millisecond, 4000 * Millisecond
+	maxAckWait, cheapFor = 500 * Millisecond, 4000 * Millisecond
 	// copiedBytesPerMicrosecond is how fast a shard journals variables, on a core that it shares with two followers.
 	copiedBytesPerMicrosecond = 32
 	// A client's signal with more than smallVariables is too large if copying them alone takes over maxCopyTime.
@@ -198,7 +198,7 @@ func (sd *Directory) refusal(op *record.BroadcastRequest, directory []*record.In
 	}
 	now := sd.Microseconds()
 	wait := sd.Fanouts.waitFor(name)
-	awaitsReceipt := false
+	awaitsAck := false
 	var own int64
 	for _, row := range directory {
 		// A thrower cannot be told, and its signal would stay in the outbox for good.
@@ -212,7 +212,7 @@ func (sd *Directory) refusal(op *record.BroadcastRequest, directory []*record.In
 		}
 		wait = max(wait, row.BusyUntil-now)
 		own = max(own, sd.Fanouts.deliveryTime(row.Subscribers, op.Variables))
-		awaitsReceipt = awaitsReceipt || now < row.CheapFrom && row.Guessed >= maxSignalWait
+		awaitsAck = awaitsAck || now < row.CheapFrom && row.Guessed >= maxSignalWait
 	}
 	if wait > maxSignalWait {
 		return refuseSignal("earlier signals named %q need about %d ms more to be delivered", name, wait/Millisecond)
@@ -224,7 +224,7 @@ func (sd *Directory) refusal(op *record.BroadcastRequest, directory []*record.In
 	if len(directory) > 0 && (now < sd.Meta.SignalsRefusedUntil || sd.Fanouts.roundTime() > maxSharedWait) {
 		return refuseSignal("the deliveries of earlier signals are too far behind")
 	}
-	return state.Result{Provisional: awaitsReceipt}
+	return state.Result{Provisional: awaitsAck}
 }
 
 // charge adds an accepted signal to the loads of its directory.
@@ -250,7 +250,7 @@ func (sd *Directory) charge(b *record.Broadcast, directory []*record.InterestUpd
 func (sd *Directory) guess(b *record.Broadcast, row *record.InterestUpdate) (changed bool) {
 	now := sd.Microseconds()
 	if now > row.CheapUntil {
-		row.CheapFrom = now + maxReceiptWait
+		row.CheapFrom = now + maxAckWait
 		row.Guessed = 0
 	}
 	if now < row.CheapFrom {
@@ -264,17 +264,17 @@ func (sd *Directory) guess(b *record.Broadcast, row *record.InterestUpdate) (cha
 }
 
 // noteLoad takes what the receipt for a signal's envelope says about the way to a shard, and about that shard.
-func (sd *Directory) noteLoad(b *record.Broadcast, slot uint32, receipt *record.Receipt) {
+func (sd *Directory) noteLoad(b *record.Broadcast, slot uint32, ack *record.Ack) {
 	now := sd.Microseconds()
-	wait := receipt.GetLoad().GetWait()
+	wait := ack.GetLoad().GetWait()
 	// An envelope that was late while few others were under way was held up by an outage.
-	if delay := now - b.At*Millisecond; receipt.GetCrowded() && delay > maxSignalWait/2 {
+	if delay := now - b.At*Millisecond; ack.GetCrowded() && delay > maxSignalWait/2 {
 		wait += min(delay, maxReportedDelay)
 		if delay > maxSharedWait {
 			sd.Meta.SignalsRefusedUntil = now + sharedRefusal
 		}
 	}
-	answered := b.Awaited && !receipt.GetUnsent()
+	answered := b.Awaited && !ack.GetUnsent()
 	if wait == 0 && !answered {
 		return
 	}
@@ -283,8 +283,8 @@ func (sd *Directory) noteLoad(b *record.Broadcast, slot uint32, receipt *record.
 			row.CheapFrom = 0
 		}
 		row.BusyUntil = max(row.BusyUntil, now+wait)
-		row.Pace = receipt.GetLoad().GetPace()
-		row.Cost = max(row.Cost, unlessNegligible(receipt.GetLoad().GetCost()))
+		row.Pace = ack.GetLoad().GetPace()
+		row.Cost = max(row.Cost, unlessNegligible(ack.GetLoad().GetCost()))
 		sd.saveRow(row)
 	}
 }

@@ -14,7 +14,7 @@ import (
 // DropFanoutBarriers deletes the rows by which fan-outs waited for the barriers of instances, and the lists of
 // request ids by which shards recognized a signal that had bypassed the shard of its name.
 func DropFanoutBarriers(stored *store.Store) {
-	for _, table := range []byte{rows.TableFanoutHold, rows.TablePastSignals} {
+	for _, table := range []byte{rows.TableFanoutBarrier, rows.TableEarlierSignals} {
 		var found [][]byte
 		stored.Scan(rows.In(table), rows.In(table).End(), func(key, _ []byte) bool {
 			found = append(found, bytes.Clone(key))
@@ -38,7 +38,7 @@ func Convert(sf *Fanouts) {
 		}
 	}
 	for _, f := range sf.open().all() {
-		f.Cause = &record.Cause{From: f.moment().At, Late: true}
+		f.Causal = &record.CausalContext{From: f.moment().At, Late: true}
 		sf.open().touch(f)
 		switch {
 		case f.ended:
@@ -63,7 +63,7 @@ func convertPendingWaits(sf *Fanouts, name string) {
 		if i := sf.Instances.Get(instance); i != nil {
 			w := i.Wait(id)
 			sf.Rows.Delete(key)
-			sf.CausedBy(state.CauseOf(&record.Cause{From: w.OpenedAt, Late: true}), func() { sf.Waits.Open(i.Instance, w) })
+			sf.CausedBy(state.CausalContextOf(&record.CausalContext{From: w.OpenedAt, Late: true}), func() { sf.Waits.Open(i.Instance, w) })
 		}
 		sf.Instances.Release()
 	}
@@ -90,8 +90,8 @@ func convertHalfServed(sf *Fanouts, f *fanout) {
 		}
 		i := sf.Instances.Get(key)
 		f.Reached++
-		sf.Rows.Put(signalMarkKey(key, f.Name), f.moment().Place())
-		sf.Families.Submit(i, &record.Input{Signal: &record.SignalInput{
+		sf.Rows.Put(signalMarkKey(key, f.Name), f.moment().SortKey())
+		sf.CallTrees.Submit(i, &record.Input{Signal: &record.SignalInput{
 			Signal: f.Signal, Variables: f.Variables, At: sf.Meta.Now, AfterWait: waits[0] - 1, ThroughWait: waits[len(waits)-1],
 		}})
 		sf.Instances.Release()

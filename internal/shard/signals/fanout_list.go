@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// fanoutList mirrors rows.TableFanout and rows.TableFanoutHold in memory.
+// fanoutList mirrors rows.TableFanout and rows.TableFanoutBarrier in memory.
 //
 // It can hold many thousands of fan-outs, and nearly every command asks it something. So no
 // question or change walks the whole list. Everything in it follows from the rows, which makes it
@@ -44,15 +44,15 @@ type fanout struct {
 	*record.Fanout
 	// changed says that it is in fanoutList.changed, and stored that it has been written before.
 	changed, stored, ended bool
-	// holds counts its rows in rows.TableFanoutHold.
-	holds int
+	// barriers counts its rows in rows.TableFanoutBarrier.
+	barriers int
 }
 
 func bySerial(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) }
 
-// fanoutHoldKey is the row which says that a fan-out waits for a hold.
-func fanoutHoldKey(serial, hold uint64) rows.Key {
-	return rows.In(rows.TableFanoutHold).Number(serial).Number(hold)
+// fanoutBarrierKey is the row which says that a fan-out waits for a hold.
+func fanoutBarrierKey(serial, barrier uint64) rows.Key {
+	return rows.In(rows.TableFanoutBarrier).Number(serial).Number(barrier)
 }
 
 // loadFanouts is not metered, because replicas load the list at different places in the log.
@@ -73,8 +73,8 @@ func loadFanouts(stored *rows.Store) *fanoutList {
 	for _, q := range slices.SortedFunc(maps.Values(l.byName), byTurn) {
 		l.turns.MoveToBack(q.place)
 	}
-	stored.Unmetered.Scan(rows.In(rows.TableFanoutHold), rows.In(rows.TableFanoutHold).End(), func(key, _ []byte) bool {
-		l.bySerial[rows.Number(key[1:])].holds++
+	stored.Unmetered.Scan(rows.In(rows.TableFanoutBarrier), rows.In(rows.TableFanoutBarrier).End(), func(key, _ []byte) bool {
+		l.bySerial[rows.Number(key[1:])].barriers++
 		return true
 	})
 	return l

@@ -8,7 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Which signals of a name an instance has had. This file owns the annex rows of kinds rows.AnnexSignalMark and rows.AnnexSignalGap.
+// Which signals of a name an instance has had. This file owns the annex rows of kinds rows.AuxSignalMark and rows.AuxSignalGap.
 //
 // The problem: an instance must get no signal twice. But a late wait can count from before the last one that it has had,
 // and is then owed those that the instance had no wait for.
@@ -23,11 +23,11 @@ type gap struct{ after, through state.Moment }
 const hasGapRows = 1
 
 func signalMarkKey(instance uint64, name string) rows.Key {
-	return rows.Annex(instance, rows.AnnexSignalMark).Text(name)
+	return rows.Aux(instance, rows.AuxSignalMark).Text(name)
 }
 
 func gapsOf(instance uint64, name string) rows.Key {
-	return rows.Annex(instance, rows.AnnexSignalGap).Text(name)
+	return rows.Aux(instance, rows.AuxSignalGap).Text(name)
 }
 
 func gapKey(instance uint64, name string, through state.Moment) rows.Key {
@@ -46,7 +46,7 @@ func (sw *Waits) markGiven(instance uint64, f *fanout) (after []byte) {
 	key := signalMarkKey(instance, f.Name)
 	row := sw.Rows.Get(key)
 	if row == nil {
-		sw.Rows.Insert(key, f.moment().Place())
+		sw.Rows.Insert(key, f.moment().SortKey())
 		return nil
 	}
 	since := state.MomentAt(row)
@@ -54,17 +54,17 @@ func (sw *Waits) markGiven(instance uint64, f *fanout) (after []byte) {
 		since = justBefore(f.moment())
 	}
 	sw.moveMark(instance, f.Name, row, gap{since, f.moment()})
-	return since.Place()
+	return since.SortKey()
 }
 
 // moveMark replaces the row of a mark, which may be nil. The instance has had the signals of a span, and none between the mark and that.
 func (sw *Waits) moveMark(instance uint64, name string, row []byte, had gap) {
 	mark := state.MomentAt(row)
-	if row != nil && len(row) == len(mark.Place()) {
+	if row != nil && len(row) == len(mark.SortKey()) {
 		sw.putGap(instance, name, gap{through: justBefore(mark)})
 	}
 	sw.putGap(instance, name, gap{mark, had.after})
-	sw.Rows.Put(signalMarkKey(instance, name), append(had.through.Place(), hasGapRows))
+	sw.Rows.Put(signalMarkKey(instance, name), append(had.through.SortKey(), hasGapRows))
 }
 
 // openGapThrough moves an instance's mark to a moment, if it is earlier, so that all that it has not had by then is in rows of gaps.
@@ -76,7 +76,7 @@ func (sw *Waits) openGapThrough(instance uint64, name string, through state.Mome
 
 func (sw *Waits) putGap(instance uint64, name string, g gap) {
 	if g.after.Before(g.through) {
-		sw.Rows.Put(gapKey(instance, name, g.through), g.after.Place())
+		sw.Rows.Put(gapKey(instance, name, g.through), g.after.SortKey())
 	}
 }
 

@@ -19,18 +19,18 @@ import (
 // The steps:
 //
 //  1. After the conversion, a sweep reads every journal that the shard had then.
-//  2. For each id in a batch of journals, it sends a RecalledSignal to the shard of the name.
+//  2. For each id in a batch of journals, it sends a RecoveredSignal to the shard of the name.
 //  3. That shard keeps the id for those instances. A second copy adds the same range again, which is harmless.
 
-// eventsPerRecall bounds the events that one item of the sweep reads.
-const eventsPerRecall = 8 * state.RowsPerItem
+// eventsPerRecovery bounds the events that one item of the sweep reads.
+const eventsPerRecovery = 8 * state.RowsPerItem
 
-// BeginToRecall schedules the sweep, unless the shard has no instance.
-func (sd *Directory) BeginToRecall() {
-	sd.recallLater(sd.instanceAfter(0), 1, sd.Meta.Block)
+// BeginIDRecovery schedules the sweep, unless the shard has no instance.
+func (sd *Directory) BeginIDRecovery() {
+	sd.recoverLater(sd.instanceAfter(0), 1, sd.Meta.Block)
 }
 
-func (sd *Directory) recallLater(instance, version, lastBlock uint64) {
+func (sd *Directory) recoverLater(instance, version, lastBlock uint64) {
 	if instance != 0 && keys.Block(instance) <= lastBlock {
 		sd.Sweeps.Soon(state.SweepOldSignals, rows.Key(nil).Number(instance).Number(version).Number(lastBlock))
 	}
@@ -45,13 +45,13 @@ func (sd *Directory) instanceAfter(key uint64) uint64 {
 	return found[0]
 }
 
-// RecallOld reads on through the journals, and returns how many instances it has visited.
-func (sd *Directory) RecallOld(cursor []byte) (visited int) {
+// RecoverOldIDs reads on through the journals, and returns how many instances it has visited.
+func (sd *Directory) RecoverOldIDs(cursor []byte) (visited int) {
 	instance := rows.Number(cursor)
 	version := rows.Number(cursor[8:])
 	lastBlock := rows.Number(cursor[16:])
-	found := recalled{slots: sd.Slots, byID: map[[2]string]*record.RecalledSignal{}}
-	for left := eventsPerRecall; instance != 0 && keys.Block(instance) <= lastBlock && left > 0; {
+	found := recovered{slots: sd.Slots, byID: map[[2]string]*record.RecoveredSignal{}}
+	for left := eventsPerRecovery; instance != 0 && keys.Block(instance) <= lastBlock && left > 0; {
 		var events []*api.Event
 		i := sd.Instances.Get(instance)
 		if i != nil && sd.Models.Definition(i.DefinitionKey).Tenant == "" { // Format 2 had no tenants.
@@ -72,20 +72,20 @@ func (sd *Directory) RecallOld(cursor []byte) (visited int) {
 		}
 	}
 	for _, r := range found.all {
-		sd.Outbox.Send(&record.Envelope{Slot: keys.SlotOf(sd.Salt, r.Name), RecalledSignal: r})
+		sd.Outbox.Send(&record.Envelope{Slot: keys.SlotOf(sd.Salt, r.Name), RecoveredSignal: r})
 	}
-	sd.recallLater(instance, version, lastBlock)
+	sd.recoverLater(instance, version, lastBlock)
 	return visited
 }
 
-// recalled has the signals of a batch of journals, in the order in which they were found.
-type recalled struct {
+// recovered has the signals of a batch of journals, in the order in which they were found.
+type recovered struct {
 	slots keys.Range
-	all   []*record.RecalledSignal
-	byID  map[[2]string]*record.RecalledSignal
+	all   []*record.RecoveredSignal
+	byID  map[[2]string]*record.RecoveredSignal
 }
 
-func (found *recalled) add(i *instances.Instance, events []*api.Event) {
+func (found *recovered) add(i *instances.Instance, events []*api.Event) {
 	for _, e := range events {
 		// Nobody repeats a thrown signal once it is confirmed.
 		if e.Type != "SIGNAL_RECEIVED" || e.RequestId == "" || api.IsThrownSignalID(e.RequestId) {
@@ -95,7 +95,7 @@ func (found *recalled) add(i *instances.Instance, events []*api.Event) {
 		r := found.byID[id]
 		if r == nil {
 			reach := &record.Reach{FirstSlot: found.slots.First, LastSlot: found.slots.Last, Oldest: keys.Block(i.Key)}
-			r = &record.RecalledSignal{Name: e.Name, RequestId: e.RequestId, Fingerprint: variables.Fingerprint(nil), Reach: reach}
+			r = &record.RecoveredSignal{Name: e.Name, RequestId: e.RequestId, Fingerprint: variables.Fingerprint(nil), Reach: reach}
 			found.byID[id] = r
 			found.all = append(found.all, r)
 		}
@@ -115,8 +115,8 @@ func better(key, fingerprint, otherKey, otherFingerprint uint64) (uint64, uint64
 	return key, fingerprint
 }
 
-// OnRecalledSignal keeps a signal's id for the instances that have it in their journals.
-func (sd *Directory) OnRecalledSignal(slot uint32, r *record.RecalledSignal) {
+// OnRecoveredSignal keeps a signal's id for the instances that have it in their journals.
+func (sd *Directory) OnRecoveredSignal(slot uint32, r *record.RecoveredSignal) {
 	if first := rows.Load[record.Answer](sd.Rows, SignalIDKey(r.Name, r.RequestId)); first != nil {
 		b := sd.BroadcastRow(first.Key)
 		b.Reaches = keptid.AddReach(b.Reaches, r.Reach)
@@ -126,10 +126,10 @@ func (sd *Directory) OnRecalledSignal(slot uint32, r *record.RecalledSignal) {
 	row := keptid.OfSignal(slot, r.Name, r.RequestId)
 	id := rows.Load[record.KeptID](sd.Rows, row)
 	if id == nil {
-		sd.KeptIDs.Keep(row, &record.KeptID{Recalled: true, Key: r.Key, Fingerprint: r.Fingerprint, Reaches: []*record.Reach{r.Reach}}, sd.Meta.Now)
+		sd.KeptIDs.Keep(row, &record.KeptID{Recovered: true, Key: r.Key, Fingerprint: r.Fingerprint, Reaches: []*record.Reach{r.Reach}}, sd.Meta.Now)
 		return
 	}
-	if id.Recalled {
+	if id.Recovered {
 		id.Key, id.Fingerprint = better(id.Key, id.Fingerprint, r.Key, r.Fingerprint)
 	}
 	id.Reaches = keptid.AddReach(id.Reaches, r.Reach)
@@ -143,7 +143,7 @@ func (sd *Directory) answerByKeptID(slot uint32, op *record.BroadcastRequest) (_
 	switch {
 	case id == nil:
 		return state.Result{}, false
-	case !id.Recalled:
+	case !id.Recovered:
 		return sd.KeptIDs.Answer(row, op.RequestId, op.Fingerprint)
 	case id.Key == 0: // The first answer is gone.
 		return state.Reused(op.RequestId), true

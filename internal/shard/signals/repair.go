@@ -24,7 +24,7 @@ func (sf *Fanouts) RepairAfterSplit() {
 			f.Reached = 0
 			sf.open().touch(f)
 		}
-		if f.Walked && f.holds == 0 {
+		if f.Walked && f.barriers == 0 {
 			sf.end(f)
 		}
 	}

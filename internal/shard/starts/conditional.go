@@ -74,7 +74,7 @@ func (cs *Conditionals) advance(row rows.Key, e *record.ConditionalEvaluation) (
 		cs.evaluateNext(e)
 	}
 	for len(e.Definitions) == 0 && len(e.Holding) > 0 && cs.MayStartMore() {
-		cs.CausedBy(cs.HeldBy(outbox.HoldOfStart(e.Key)), func() { cs.startNext(e) })
+		cs.CausedBy(cs.WithBarrier(outbox.BarrierOfStart(e.Key)), func() { cs.startNext(e) })
 	}
 	if isDone(e) {
 		e.Variables = nil
@@ -108,8 +108,8 @@ func (cs *Conditionals) startNext(e *record.ConditionalEvaluation) {
 	start := m.Elements[e.Holding[0].Element]
 	e.Holding = e.Holding[1:]
 	i := cs.Instances.Blank(keys.Slot(e.Key), m)
-	cause := process.Cause{Time: cs.Meta.Now, RequestID: e.RequestId}
-	cs.Starts.CreateWithoutRequest(i, cs.Runner.StartByCondition(i.Instance, m.Definition.Key, cause, start, e.Key, e.Variables))
+	causal := process.Cause{Time: cs.Meta.Now, RequestID: e.RequestId}
+	cs.Starts.CreateWithoutRequest(i, cs.Runner.StartByCondition(i.Instance, m.Definition.Key, causal, start, e.Key, e.Variables))
 	e.Started = append(e.Started, &api.StartedInstance{Key: i.Key, DefinitionKey: m.Definition.Key})
 	cs.Instances.Release()
 }
@@ -141,5 +141,5 @@ func answerEvaluation(e *record.ConditionalEvaluation) state.Result {
 		return state.Refuse(api.Code_TOO_LARGE, "each instance that this would start gets a copy of the variables, and together those exceed %d MiB, so none was started: "+
 			"send fewer variables, or evaluate one process definition at a time", maxEvaluationBytes>>20)
 	}
-	return state.Result{Key: e.Key, Started: &api.StartedInstances{Instances: e.Started}, Hold: outbox.HoldOfStart(e.Key)}
+	return state.Result{Key: e.Key, Started: &api.StartedInstances{Instances: e.Started}, Barrier: outbox.BarrierOfStart(e.Key)}
 }

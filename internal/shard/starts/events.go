@@ -168,7 +168,7 @@ func (se *Events) Apply(update *record.StartEvents) state.Result {
 		return state.Result{NeedsModel: missing[0]}
 	}
 	se.update(update)
-	return state.Result{Receipt: &record.Receipt{StartEvents: &record.StartEventsProgress{LastSlot: se.Slots.Last, CatalogVersion: se.Meta.StartEventsVersion}}}
+	return state.Result{Ack: &record.Ack{StartEvents: &record.StartEventsProgress{LastSlot: se.Slots.Last, CatalogVersion: se.Meta.StartEventsVersion}}}
 }
 
 // StartEventsVersion returns the last version of the catalog of which the shard has logged all start events.

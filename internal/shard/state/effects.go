@@ -21,8 +21,8 @@ type Effects struct {
 	// Outcomes has the results of the requests that have had their turn in a queue. Each replaces
 	// the provisional result with the same hold.
 	Outcomes []Result
-	// Booked has the bookings of the timers that were set.
-	Booked []Booking
+	// Sampled has the bookings of the timers that were set.
+	Sampled []TimerSample
 	// Expected has the timers that were set or removed, as far as they are bound to fire.
 	Expected []ExpectedTimers
 	// Timers has those that were set one by one, and all that were removed before their time.
@@ -40,20 +40,20 @@ type Outgoing struct {
 	Serial uint64
 	// Key is that of its row. Encoded is the whole envelope, and in Effects is valid only as long as those.
 	Key, Encoded []byte
-	Holds        []uint64
+	Barriers     []uint64
 	// Other is the envelope itself, unless that is an update or an offer. The remaining fields describe one of those.
-	Other         *record.Envelope
-	ProcessID     string
-	OpenedAt      int64
-	IsOffer, Asks bool
+	Other           *record.Envelope
+	ProcessID       string
+	OpenedAt        int64
+	IsAttempt, Asks bool
 }
 
 // Confirmation returns what the sender is to log once the receiver has committed the envelope.
-func (sent *Outgoing) Confirmation(receipt *record.Receipt) *record.Confirmation {
-	c := &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Receipt: receipt}
-	if sent.Other == nil && !sent.Asks && receipt.GetUnsettled() == 0 {
+func (sent *Outgoing) Confirmation(ack *record.Ack) *record.Confirmation {
+	c := &record.Confirmation{OutboxKey: sent.Key, Serial: sent.Serial, Ack: ack}
+	if sent.Other == nil && !sent.Asks && ack.GetUnsettled() == 0 {
 		c.Plain = true
-		c.Holds = sent.Holds
+		c.Barriers = sent.Barriers
 	}
 	return c
 }
@@ -61,7 +61,7 @@ func (sent *Outgoing) Confirmation(receipt *record.Receipt) *record.Confirmation
 // OutcomeOf returns the latest outcome for a provisional result, or else that result.
 func (e *Effects) OutcomeOf(result Result) Result {
 	for n := len(e.Outcomes) - 1; n >= 0 && result.Provisional; n-- {
-		if e.Outcomes[n].Hold == result.Hold {
+		if e.Outcomes[n].Barrier == result.Barrier {
 			return e.Outcomes[n]
 		}
 	}
@@ -70,9 +70,9 @@ func (e *Effects) OutcomeOf(result Result) Result {
 
 // A JobChange says that a job can be activated from now on, or no longer.
 type JobChange struct {
-	Type   string
-	Place  JobPlace
-	Queued bool
+	Type     string
+	Position JobPosition
+	Queued   bool
 	// Batch is set if the shard's own work caused it, such as a timer or a signal's fan-out.
 	Batch *record.Work
 	// Withheld says that the job left its queue because its instance was suspended. Its lease goes on.
@@ -109,8 +109,8 @@ type ExpectedTimers struct {
 	Span           int64
 }
 
-// A Booking stands for some timers of one site that are due at about the same time.
-type Booking struct {
+// A TimerSample stands for some timers of one site that are due at about the same time.
+type TimerSample struct {
 	TimerSite
 	Due int64
 	// Work is what it takes to fire them.

@@ -7,8 +7,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
-// A JobPlace is a job's place in the queue of its type. The zero value is before all jobs.
-type JobPlace struct {
+// A JobPosition is a job's place in the queue of its type. The zero value is before all jobs.
+type JobPosition struct {
 	Since int64
 	Key   uint64
 	JobLine
@@ -22,11 +22,11 @@ type JobLine struct {
 }
 
 // EndOfJobs is after all jobs.
-var EndOfJobs = JobPlace{JobLine: JobLine{Priority: math.MinInt32, Group: math.MaxUint64}}
+var EndOfJobs = JobPosition{JobLine: JobLine{Priority: math.MinInt32, Group: math.MaxUint64}}
 
 // Band is what a queue is ordered by first. In the zero line it is the job's time, as it was before there were other lines.
 // Those take a time that is too early or too late for any job.
-func (p JobPlace) Band() int64 {
+func (p JobPosition) Band() int64 {
 	switch {
 	case p.JobLine == JobLine{}:
 		return p.Since
@@ -37,7 +37,7 @@ func (p JobPlace) Band() int64 {
 }
 
 // Compare orders places as the queue does. Of a line's jobs of one millisecond, those with older keys come first.
-func (p JobPlace) Compare(q JobPlace) int {
+func (p JobPosition) Compare(q JobPosition) int {
 	if p.JobLine != q.JobLine {
 		return cmp.Or(cmp.Compare(p.Band(), q.Band()), cmp.Compare(q.Priority, p.Priority), cmp.Compare(p.Group, q.Group))
 	}
@@ -45,7 +45,7 @@ func (p JobPlace) Compare(q JobPlace) int {
 }
 
 // Next returns the first place after that of a job.
-func (p JobPlace) Next() JobPlace {
+func (p JobPosition) Next() JobPosition {
 	p.Key = keys.OfAge(keys.Age(p.Key) + 1)
 	return p
 }

@@ -12,7 +12,7 @@ import "strings"
 
 // forgettingSweeps has the kinds of sweep that can delete a request id.
 const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepMessage) + string(SweepBroadcast) + string(SweepSeenSignal) +
-	string(SweepBatch) + string(SweepCall) + string(SweepReferral) + string(SweepEvaluation) + string(SweepKeptID) + string(SweepDocumentReceipt)
+	string(SweepBatch) + string(SweepCall) + string(SweepReferral) + string(SweepEvaluation) + string(SweepKeptID) + string(SweepDocumentAck)
 
 // BeginTerm is given the time of the entry before the term's first.
 func (s *State) BeginTerm(previous int64) {

@@ -13,7 +13,7 @@ import (
 )
 
 // This is the part of Queues that finds the timers which go before a signal; see families/late_timers.go.
-// It owns the annex rows of the kind rows.AnnexFamilyCause.
+// It owns the annex rows of the kind rows.AuxCallTreeCausal.
 //
 // The invariant: a family that can have several members lists its open timers by the time from which each counts, unless
 // their instances are suspended. So those that go before a signal are the first rows, however many others there are.
@@ -21,14 +21,14 @@ import (
 // dueAtOnce is how many timers one search returns. A search of a wide instance reads all its waits, so it returns one in dueAtOnce of those.
 const dueAtOnce = 64
 
-func causeKey(inst *process.Instance, w *process.Wait, from int64) rows.Key {
-	return rows.Annex(inst.CallTree(), rows.AnnexFamilyCause).Time(from).Time(max(0, w.DueAt)).Key(inst.Key).Number(w.ID)
+func causalKey(inst *process.Instance, w *process.Wait, from int64) rows.Key {
+	return rows.Aux(inst.CallTree(), rows.AuxCallTreeCausal).Time(from).Time(max(0, w.DueAt)).Key(inst.Key).Number(w.ID)
 }
 
-// unlistCause must be called while an overdue timer still has its row.
-func (tq *Queues) unlistCause(inst *process.Instance, w *process.Wait) {
+// unlistCausal must be called while an overdue timer still has its row.
+func (tq *Queues) unlistCausal(inst *process.Instance, w *process.Wait) {
 	if isListed(inst, w) {
-		tq.Rows.Delete(causeKey(inst, w, tq.countsFrom(inst, w)))
+		tq.Rows.Delete(causalKey(inst, w, tq.countsFrom(inst, w)))
 	}
 }
 
@@ -67,15 +67,15 @@ func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, is
 // deleted rows in their place, which a member has left by being set aside or migrated.
 func (tq *Queues) visitListed(inst *process.Instance, t int64, visit func(*instances.Instance, *process.Wait)) (isSure bool) {
 	// Such a timer has a later place in its process's queue, has moved to its family's, or is due in the former.
-	if tq.Meta.OverdueThrough < t && !tq.Families.HasImpatient(inst) && !tq.inBatch && !tq.isAnyDueBy(t) {
+	if tq.Meta.OverdueThrough < t && !tq.CallTrees.HasPreempting(inst) && !tq.inBatch && !tq.isAnyDueBy(t) {
 		return true
 	}
 	isSure = true
-	all := rows.Annex(inst.CallTree(), rows.AnnexFamilyCause)
+	all := rows.Aux(inst.CallTree(), rows.AuxCallTreeCausal)
 	for _, row := range tq.Rows.FirstKeys(all, slices.Clone(all).Time(t+1), dueAtOnce) {
 		key, waitID := rows.InstanceAndWait(row)
 		if member := tq.Instances.Get(key); member != nil && !member.Suspended() {
-			if w := member.Wait(waitID); w != nil && bytes.Equal(row, causeKey(member.Instance, w, tq.countsFrom(member.Instance, w))) {
+			if w := member.Wait(waitID); w != nil && bytes.Equal(row, causalKey(member.Instance, w, tq.countsFrom(member.Instance, w))) {
 				visit(member, w)
 				continue
 			}
@@ -111,8 +111,8 @@ func (tq *Queues) QueueDue(in *record.Input) bool {
 		return false
 	}
 	in.Path = []byte(i.PathOf(i.Wait(in.Timer)))
-	tq.CausedBy(tq.Unheld(), func() {
-		tq.Families.Admits(i, in) // It does not, since the signal is in the queue. But this completes the input.
+	tq.CausedBy(tq.WithoutBarrier(), func() {
+		tq.CallTrees.Admits(i, in) // It does not, since the signal is in the queue. But this completes the input.
 		tq.queue(i, in)
 	})
 	return true

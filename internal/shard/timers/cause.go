@@ -15,14 +15,14 @@ import (
 // the past or a suspension held it. It then counts from just after its setting or the resumption.
 //
 // A timer that is set by a late one, such as the next occurrence of a cycle, may be overdue only because of that delay. Its row of the kind
-// rows.AnnexOverdue keeps the cause that set it, behind the count of setbacks.
+// rows.AuxOverdue keeps the cause that set it, behind the count of setbacks.
 
-// delayedCause returns what the row of an overdue timer keeps of the cause that is setting it.
-func (tq *Queues) delayedCause(inst *process.Instance, w *process.Wait) []byte {
-	if max(tq.Cause.From, inst.ResumedAt()) >= w.DueAt {
+// delayedCausal returns what the row of an overdue timer keeps of the cause that is setting it.
+func (tq *Queues) delayedCausal(inst *process.Instance, w *process.Wait) []byte {
+	if max(tq.Causal.From, inst.ResumedAt()) >= w.DueAt {
 		return nil
 	}
-	return tq.Encode(tq.Cause.Released().Record())
+	return tq.Encode(tq.Causal.Released().Record())
 }
 
 // countsFrom returns the time from which a timer counts.
@@ -30,7 +30,7 @@ func (tq *Queues) countsFrom(inst *process.Instance, w *process.Wait) int64 {
 	return effectiveTime(inst, w, tq.overdueRow(inst, w))
 }
 
-// effectiveTime is countsFrom for a caller that has the timer's row of the kind rows.AnnexOverdue, or nil.
+// effectiveTime is countsFrom for a caller that has the timer's row of the kind rows.AuxOverdue, or nil.
 func effectiveTime(inst *process.Instance, w *process.Wait, overdue []byte) int64 {
 	if len(overdue) <= 1 {
 		return max(w.DueAt, w.OpenedAt+1, inst.ResumedAt()+1)
@@ -38,11 +38,11 @@ func effectiveTime(inst *process.Instance, w *process.Wait, overdue []byte) int6
 	return w.DueAt
 }
 
-// causeOf returns the cause of a timer that is about to fire. overdue is its row of the kind rows.AnnexOverdue, or nil.
-func (tq *Queues) causeOf(inst *process.Instance, w *process.Wait, overdue []byte) state.Cause {
+// causalOf returns the cause of a timer that is about to fire. overdue is its row of the kind rows.AuxOverdue, or nil.
+func (tq *Queues) causalOf(inst *process.Instance, w *process.Wait, overdue []byte) state.CausalContext {
 	c := tq.DueSince(effectiveTime(inst, w, overdue))
 	if len(overdue) > 1 {
-		c.Past = state.CauseOf(rows.Parse[record.Cause](overdue[1:])).Past
+		c.History = state.CausalContextOf(rows.Parse[record.CausalContext](overdue[1:])).History
 	}
 	return c
 }

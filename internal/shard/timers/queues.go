@@ -122,11 +122,11 @@ func (tq *Queues) SetAlarm(old []byte, a families.Alarm) (row []byte) {
 	if !a.Urgent {
 		queue |= ofPauses
 	}
-	if a.KeepsPlace && old != nil && timerProcess(old) == queue {
+	if a.KeepsPosition && old != nil && timerProcess(old) == queue {
 		a.At = min(timerDue(old), a.At)
 	}
 	if a.At != 0 {
-		row = timersOf(queue).Time(a.At).Key(a.Family).Number(0)
+		row = timersOf(queue).Time(a.At).Key(a.CallTree).Number(0)
 	}
 	if bytes.Equal(row, old) {
 		return old

@@ -44,8 +44,8 @@ func (tq *Queues) unexpect(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-// Rehearse is process.DryRunTimer for a stored instance, if that could take the timer now. It changes no row, and is for use between commits.
-func (tq *Queues) Rehearse(instance, wait uint64, goOn func(work int) bool) {
+// DryRun is process.DryRunTimer for a stored instance, if that could take the timer now. It changes no row, and is for use between commits.
+func (tq *Queues) DryRun(instance, wait uint64, goOn func(work int) bool) {
 	defer tq.Instances.Release()
 	i := tq.Instances.Get(instance)
 	if i == nil || i.Wait(wait) == nil || i.Running() || i.Suspended() || i.PagedTokens() > 0 {

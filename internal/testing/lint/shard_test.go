@@ -16,7 +16,7 @@ import (
 
 var (
 	// A table, or a kind of row in an instance's annex.
-	tableName = regexp.MustCompile(`^(Table|Annex)[A-Z]`)
+	tableName = regexp.MustCompile(`^(Table|Aux)[A-Z]`)
 	// These files say how all tables are split and converted.
 	acrossTables = []string{"internal/shard/split_ownership.go", "internal/shard/convert.go"}
 )

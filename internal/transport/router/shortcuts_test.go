@@ -20,7 +20,7 @@ func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
 		r.answerPing(2, shard, 2, 1)
 		call := r.takeAttempt(2).call
 		// The router also plays the leader's, to which a neighbour forwards the call.
-		r.router.ReceiveCall(neighbour, &wire.Call{Id: 1, Caller: call.Caller, Origin: self, Group: shard, Sequence: 1, TakesShortcut: call.TakesShortcut})
+		r.router.ReceiveCall(neighbour, &wire.Call{Id: 1, Caller: call.Caller, Origin: self, Group: shard, Sequence: 1, TakesDirectReply: call.TakesDirectReply})
 		var cmd record.Command
 		require.NoError(t, cmd.UnmarshalVT(r.takeAttempt(self).call.Body))
 
