@@ -139,7 +139,7 @@ func TestOutcomeCoversAllAttempts(t *testing.T) {
 	}
 }
 
-func TestDoubtOutlastsACall(t *testing.T) {
+func TestAWriteStaysInDoubtAfterItsCall(t *testing.T) {
 	const (
 		unknown   = api.Code_UNKNOWN
 		exhausted = api.Code_RESOURCE_EXHAUSTED

@@ -38,7 +38,7 @@ func (s *scribe) deployForBacklogs() {
 	s.must(ofTenant)
 }
 
-// fillBacklogs leaves suspended families with queued inputs and repairs, the messages and signals that their
+// fillBacklogs leaves suspended call trees with queued inputs and repairs, the messages and signals that their
 // later waits are owed, an instance of a tenant, and a batch operation.
 func (s *scribe) fillBacklogs(name string) {
 	for _, process := range []string{"late-waits", "late-parent"} {

@@ -160,7 +160,7 @@ func TestAMigrationTakesTheHeldElementsAlong(t *testing.T) {
 	require.Equal(t, []string{"fine"}, heldAt(i))
 }
 
-func TestOnlyTheUserTasksOfTheSuspendedMemberOfAFamilyAreRefused(t *testing.T) {
+func TestOnlyTheUserTasksOfTheSuspendedMemberOfACallTreeAreRefused(t *testing.T) {
 	engine := millracetest.New(t)
 	engine.Deploy(sketch("child", "sign: userTask; with userTask\nstart -> sign"), sketch("p", "check: userTask; with userTask\nleg: callActivity; call child\nstart -> check\nstart -> leg"))
 	parent := engine.Start("p", nil)

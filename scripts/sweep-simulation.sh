@@ -25,8 +25,8 @@ random_tests() {
 		TestSeedsWithSlowLinks 1 200
 		TestSeedsWithSlowRelays 1 250
 		TestSeedsWithStartEvents 1 200
-		TestFamilies 2 50
-		TestFamiliesWithMoves 1 100
+		TestCallTrees 2 50
+		TestCallTreesWithMoves 1 100
 		TestRandomModels 1 100
 		TestRandomModelsWithMoves 1 125
 		TestDecisions 1 100

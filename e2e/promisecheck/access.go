@@ -78,7 +78,7 @@ func (m *nemesis) tryRoles() {
 			needed := slices.Index(roles, str(dig(text(operation), "security", 0, "token", 0)))
 			if path == "/healthz" || path == "/readyz" || strings.HasPrefix(path, "/sign-in") {
 				needed = 0
-			} else if needed < 0 { // the document names no role, and security.md opens no other route to strangers
+			} else if needed < 0 { // the document names no role, and security.md opens no other route to callers without a token
 				needed = 1
 			}
 			routes++
@@ -110,7 +110,7 @@ func (m *nemesis) tryRoles() {
 }
 
 // besiege keeps so many silent or talking connections without a token open to a node's HTTP port, and replaces each that is closed.
-// Meanwhile a caller with a token opens a new connection every 200 ms, and must be served within its patience.
+// Meanwhile a caller with a token opens a new connection every 200 ms, and must be served within the timeout of a call.
 func (m *nemesis) besiege(n *node, unauthenticated int, talking bool) {
 	end := time.Now().Add(*duration)
 	var opened atomic.Int64

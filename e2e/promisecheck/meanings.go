@@ -269,7 +269,7 @@ func playMeaning(s *Story) {
 		return
 	}
 	root := s.start("start", s.ID, object{"yes": true})
-	// A search finds the family, because a child that waits for its canceling listeners outlives its call.
+	// A search finds the call tree, because a child that waits for its canceling listeners outlives its call.
 	for idle := 0; idle < 100 && !s.l.finished.Load(); idle++ {
 		status, found, _ := s.l.call(s.l.anyNode(), "POST", starts+"/search", "", text(object{"filter": object{"rootProcessInstanceKey": fmt.Sprint(root), "state": "ACTIVE"}}), callTimeout)
 		callTree := list(dig(string(found), "items"))

@@ -22,7 +22,7 @@ const firstRolloutPause, maxRolloutPause = 25 * time.Millisecond, 400 * time.Mil
 // A rolloutWait belongs to the control loop.
 type rolloutWait struct {
 	core *core
-	// query is an empty update, and progress finds the answer in its receipt.
+	// query is an empty update, and progress finds the answer in its ack.
 	query    *record.Command
 	progress func(*record.Ack) *record.StartEventsProgress
 	version  uint64
@@ -65,7 +65,7 @@ func (w *rolloutWait) await(slots keys.Range) {
 	w.core.askOwners(slots, func(part keys.Range, answered func(rest uint32)) { w.ask(part, firstRolloutPause, answered) }, w.finishOne)
 }
 
-// ask logs an empty update, whose receipt says how far the shard is. The commit also prompts the
+// ask logs an empty update, whose ack says how far the shard is. The commit also prompts the
 // leader to look at its node's cache of the catalog.
 func (w *rolloutWait) ask(slots keys.Range, pause time.Duration, answered func(rest uint32)) {
 	req := &router.Request{To: router.Slot(slots.First), Body: wire.Marshal(w.query), Deadline: w.deadline}

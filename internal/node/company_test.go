@@ -44,7 +44,7 @@ type company struct {
 	askers          map[string]func(*api.Request) *api.Response
 	// deployed has what all instances of a unit share.
 	deployed map[string]unit
-	// tenant is that of the tokens. naming, if set, is the one that each door names in its request.
+	// tenant is that of the tokens. naming, if set, is the one that each entry point names in its request.
 	tenant, naming string
 }
 
@@ -210,7 +210,7 @@ func (c *company) awaitBatches() {
 	}, waitLimit, 10*time.Millisecond)
 }
 
-// A door is a route, a gRPC call or a kind of request on the stream.
+// An entry point is a route, a gRPC call or a kind of request on the stream.
 type entryPoint struct {
 	name string
 	role api.Role

@@ -20,7 +20,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// isAboutDocuments reports whether a door is left to this file. No grant names a document, so the samples of other doors do not fit.
+// isAboutDocuments reports whether an entry point is left to this file. No grant names a document, so the samples of other entry points do not fit.
 func isAboutDocuments(entryPoint string) bool {
 	return strings.Contains(entryPoint, "document") || strings.Contains(entryPoint, "discard")
 }

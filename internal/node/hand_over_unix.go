@@ -54,7 +54,7 @@ func duplicate(listener net.Listener) int {
 	return copied
 }
 
-// inheritSockets returns the two sockets that an earlier build has bequeathed, or nil.
+// inheritSockets returns the two sockets that an earlier build has passed on, or nil.
 func inheritSockets() (sockets []net.Listener) {
 	var descriptors [2]uintptr
 	_, err := fmt.Sscan(os.Getenv(upgrade.Sockets), &descriptors[0], &descriptors[1])

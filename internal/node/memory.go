@@ -13,7 +13,7 @@ const (
 	standardClients         = 384 << 20
 	standardUnauthenticated = 128 << 20
 	standardInbox           = 64 << 20
-	// standardConnections is for the connections of strangers, on each of the two ports.
+	// standardConnections is for the connections of unauthenticated clients, on each of the two ports.
 	standardConnections = 192 << 20
 	// standardMaxConnections take about a quarter of the budget on the gRPC port, and a tenth on the other.
 	standardMaxConnections = 10_000

@@ -36,7 +36,7 @@ var callRoles = map[string]api.Role{
 	zeebepb.Gateway_DeployProcess_FullMethodName:  api.RoleAdmin,
 	zeebepb.Gateway_DeleteResource_FullMethodName: api.RoleAdmin,
 
-	// These need a token, or a stranger could make the node read large messages. Probes can use /healthz.
+	// These need a token, or an unauthenticated client could make the node read large messages. Probes can use /healthz.
 	"/grpc.health.v1.Health/Check": api.RoleRead,
 	"/grpc.health.v1.Health/List":  api.RoleRead,
 	"/grpc.health.v1.Health/Watch": api.RoleRead,

@@ -8,16 +8,16 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A correlation is a publication without a time to live, whose caller wants to know who took it. The mailbox
+// A correlation is a publication without a time to live, whose caller wants to know who took it. The correlation buffer
 // refuses it if nobody can take it, so a 404 is a true refusal. If its wait closes while it is on its way, it expires.
-// A refusal must leave nothing stored, so it is then published again. The mailbox either offers it
+// A refusal must leave nothing stored, so it is then published again. The correlation buffer either offers it
 // to another wait, or withdraws it and refuses it.
 
 // maxCorrelationAttempts bounds how many waits in a row may close under one request, which is then unknown.
 const maxCorrelationAttempts = 4
 
 // subscriptionPauses lie between the attempts. They let the subscription of a wait that has just opened
-// reach its mailbox.
+// reach its correlation buffer.
 var subscriptionPauses = []time.Duration{25 * time.Millisecond, 250 * time.Millisecond, 725 * time.Millisecond}
 
 // The pause between two reads of a message's status doubles each time.

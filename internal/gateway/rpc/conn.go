@@ -43,7 +43,7 @@ const (
 type conn struct {
 	*Server
 	socket net.Conn
-	// account is in the clients' pool, and asUnauthenticated in the strangers'.
+	// account is in the clients' pool, and asUnauthenticated in that of the unauthenticated ones.
 	account, asUnauthenticated *memory.Account
 	// wake tells the writer that there is work.
 	wake chan struct{}

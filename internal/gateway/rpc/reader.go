@@ -233,7 +233,7 @@ func (r *reader) readData(f *http2.DataFrame) {
 	}
 }
 
-// recognize stops treating the client as a stranger, once it has shown a valid token. Strangers could
+// recognize stops treating the client as unauthenticated, once it has shown a valid token. Other clients could
 // otherwise fill their pool, and have it evicted for its next long headers. It reports false if the
 // connection has been closed to make room.
 func (r *reader) recognize() bool {

@@ -36,7 +36,7 @@ type Config struct {
 	Admit func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (admitted context.Context, release func(), refusal *api.Response)
 	// KeepSlot is called when a connection has its first call admitted. It reports false if the connection is being closed.
 	KeepSlot func(socket net.Conn, served Retirable) bool
-	// Memory bounds what calls occupy. Strangers does the same for the headers of clients that have had no call admitted.
+	// Memory bounds what calls occupy. Unauthenticated does the same for the headers of clients that have had no call admitted.
 	Memory, Unauthenticated *memory.Pool
 	// Greeting is how long a client may take for its handshake or a call's headers, Timeout how long it may leave an answer unread, and
 	// Idle how long it may make no call.

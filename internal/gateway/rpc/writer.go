@@ -34,7 +34,7 @@ type output struct {
 	tableShrunk bool
 	// sentSincePing says that a call has sent something since the client's last ping.
 	sentSincePing, tooManyPings bool
-	// sentData says that a call has sent some since the last pulse.
+	// sentData says that a call has sent some since the last keepalive check.
 	sentData bool
 }
 

@@ -218,7 +218,7 @@ func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
 	}, waitCtx, time.Millisecond)
 }
 
-func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
+func TestUnauthenticatedClientsCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
 	const budget = 1 << 20
 	s := startTestService(t, budget)
 	conn := s.dial(t)
@@ -238,7 +238,7 @@ func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
 }
 
 // The decoder keeps the buffer that it needed for them.
-func TestAStrangerPaysForItsLongHeadersUntilItLeaves(t *testing.T) {
+func TestAnUnauthenticatedClientPaysForItsLongHeadersUntilItLeaves(t *testing.T) {
 	s := startTestService(t, 1<<20)
 	conn := say(t, s.listener, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)

@@ -19,7 +19,7 @@ var noWait = func() context.Context {
 
 // authenticate attaches the caller to ctx. It calls end if the credential expires, is revoked or
 // loses a role or a group before ctx ends or release is called. That holds for every kind of call, because polls, awaited results
-// and profiles stay open for as long as streams do. The first check may wait until patience ends.
+// and profiles stay open for as long as streams do. The first check may wait until waitCtx ends.
 func (r *Rules) authenticate(ctx, waitCtx context.Context, authorization string, end context.CancelCauseFunc) (authenticated context.Context, release func()) {
 	release = func() {}
 	if r.Identify == nil {

@@ -59,7 +59,7 @@ func TestARequestWithTooManyHeaderLinesIsRefused(t *testing.T) {
 	require.Equal(t, []int{200, 200, 200, 431}, statuses(t, say(t, listener, strings.Repeat(ordinary, 3)+"\n\n"+many), 4))
 }
 
-func TestStrangersHeadersAreBoundedTogether(t *testing.T) {
+func TestUnauthenticatedHeadersAreBoundedTogether(t *testing.T) {
 	const budget, each, unauthenticated = 256 << 10, 50 << 10, 20
 	long := "POST / HTTP/1.1\nHost: a\nContent-Length: 1\nLong: " + strings.Repeat("x", each)
 	for name, request := range map[string]string{"unfinished": long, "waiting for a body": long + "\n\n"} {

@@ -21,11 +21,11 @@ import (
 //   - They must not keep a request's headers, whose map the next request uses.
 //   - A request's context ends with the client's leaving only after WatchClient, a method of the http.ResponseWriter.
 //   - They cannot hijack, or send trailers or interim responses.
-//   - A handler that ever calls Later, another such method, may wait only within Aside; see hall.
+//   - A handler that ever calls Later, another such method, may wait only within Aside; see eventLoop.
 type HTTP struct {
 	rules   Rules
 	handler http.Handler
-	// warnings keeps strangers from filling the log with failed handshakes.
+	// warnings keeps unauthenticated clients from filling the log with failed handshakes.
 	warnings *rate.Sometimes
 	stopping atomic.Bool
 

@@ -26,7 +26,7 @@ const (
 
 const noSlotProblem = `{"type":"about:blank","title":"RESOURCE_EXHAUSTED","status":503,"detail":"this node has no room for more connections"}` + "\n"
 
-// noSlot is the whole answer to a connection that gets no place, or loses it.
+// noSlot is the whole answer to a connection that gets no slot, or loses it.
 var noSlot = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n"+
 	"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(noSlotProblem), noSlotProblem)
 
@@ -38,7 +38,7 @@ const (
 	closed
 )
 
-// An httpConn serves one client's requests, one after the other. All but its state belongs to its goroutine, or to its hall while it is a member.
+// An httpConn serves one client's requests, one after the other. All but its state belongs to its goroutine, or to its event loop while it is a member.
 type httpConn struct {
 	*HTTP
 	socket *countedConn
@@ -54,7 +54,7 @@ type httpConn struct {
 	// link is the socket above TLS.
 	link *timeoutConn
 	in   *bufio.Reader
-	// known says that the connection has shown a valid token, and so keeps its place.
+	// known says that the connection has shown a valid token, and so keeps its slot.
 	known bool
 	// allowedHost is the latest Host header that was found to be allowed.
 	allowedHost string
@@ -105,7 +105,7 @@ func (c *httpConn) closeIfIdle() {
 
 func (c *httpConn) serve() { c.run(func() bool { return c.greet() && c.serveRequest() }) }
 
-// run is the connection's goroutine, until the connection ends or joins its hall. first ends a request, and reports whether another may follow.
+// run is the connection's goroutine, until the connection ends or joins its event loop. first ends a request, and reports whether another may follow.
 func (c *httpConn) run(first func() bool) {
 	joined := false
 	defer func() {
@@ -122,7 +122,7 @@ func (c *httpConn) run(first func() bool) {
 		if joined {
 			return
 		}
-		c.socket.sendRest(c.rules.Timeout) // TLS may have answered something while the hall looked for input.
+		c.socket.sendRest(c.rules.Timeout) // TLS may have answered something while the event loop looked for input.
 	}
 }
 
@@ -263,8 +263,8 @@ func (c *httpConn) awaitInput() (err error) {
 	return err
 }
 
-// handle applies the rules and runs the handler. It reports false if the connection has lost its place, so that
-// nobody could be told the outcome. In a hall, it does so if the caller could not be identified at once.
+// handle applies the rules and runs the handler. It reports false if the connection has lost its slot, so that
+// nobody could be told the outcome. In an event loop, it does so if the caller could not be identified at once.
 func (c *httpConn) handle() bool {
 	req := &c.request.Request
 	c.response.begin()

@@ -20,7 +20,7 @@ const (
 	maxHeaderLines = 200
 	// fieldBytes is about what a parsed header takes beside its text.
 	fieldBytes = 100
-	// Headers of up to usualHeadBytes in usualFields lines are paid for by the connection's place.
+	// Headers of up to usualHeadBytes in usualFields lines are paid for by the connection's slot.
 	usualHeadBytes, usualFields = 1 << 10, 16
 )
 
@@ -50,7 +50,7 @@ type requestReader struct {
 	conn          *httpConn
 	remoteAddress string
 	body          body
-	// held is what the headers hold in the strangers' pool.
+	// held is what the headers hold in the pool of unauthenticated clients.
 	held int
 	// values is memory for those in a usual request's Header.
 	values [usualFields]string

@@ -13,13 +13,13 @@ import (
 // leastIdleLooks may be closed. One in steady use never is, since its client would only open another.
 const shedEvery, leastIdleLooks = 250 * time.Millisecond, 4
 
-// A tenure is the stay of a connection that has shown a token.
+// A connLifetime counts the looks at a connection that has shown a token.
 type connLifetime struct {
 	rpc.Retirable
 	looks, idleLooks int
 }
 
-// keepSlot makes sure that no stranger displaces the connection. It reports false if it is too late for that.
+// keepSlot makes sure that no unauthenticated client displaces the connection. It reports false if it is too late for that.
 func (c *countedConn) keepSlot(served rpc.Retirable) bool {
 	l := c.listener
 	l.mu.Lock()

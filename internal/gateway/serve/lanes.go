@@ -8,7 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/origin"
 )
 
-// lanes order the connections that wait for a place. Until it has one, a caller differs from a stranger only in its address
+// lanes order the connections that wait for a slot. Until it has one, a caller differs from an unauthenticated client only in its address
 // and in having sent a whole greeting. So addresses take turns, and the one with the most connections loses one first.
 type lanes struct {
 	all  [origin.Lanes]lane
@@ -45,7 +45,7 @@ func (l *lanes) next() *countedConn {
 }
 
 // leastPromising returns the oldest connection of the longer line of the fullest lane. If it were always a silent one, then
-// strangers who send a greeting would leave a newcomer no time to send its own.
+// unauthenticated clients who send a greeting would leave a new client no time to send its own.
 func (l *lanes) leastPromising() *countedConn {
 	fullest := &l.all[0]
 	for i := range l.all {

@@ -32,15 +32,15 @@ const (
 	untilArrival = time.Duration(math.MaxInt64)
 )
 
-// Slots say which connections a port serves. A connection is a stranger's until it shows a valid token.
+// Slots say which connections a port serves. A connection is unauthenticated until it shows a valid token.
 type Slots struct {
-	// All is how many connections are served at once, and Strangers is how many of those may be strangers'.
+	// All is how many connections are served at once, and Unauthenticated is how many of those may have shown no token.
 	All, Unauthenticated int
 	// Kept, unless it is zero, is how many connections that have shown a token may stay open although some are idle.
 	Kept int
-	// Grace is how long a stranger keeps its place although another connection waits for it.
+	// Grace is how long an unauthenticated client keeps its slot although another connection waits for it.
 	Grace time.Duration
-	// Wait is how long a connection waits for a place before it is turned away.
+	// Wait is how long a connection waits for a slot before it is turned away.
 	Wait time.Duration
 	// Refusal is sent to a connection that is turned away. It is empty where a handshake would have to come first.
 	Refusal string
@@ -48,7 +48,7 @@ type Slots struct {
 	Turns *Turns
 }
 
-// HTTPPlaces returns the places of a port with so many HTTP connections, and with so much memory for those of strangers.
+// HTTPSlots returns the slots of a port with so many HTTP connections, and with so much memory for those of unauthenticated clients.
 func (r Rules) HTTPSlots(all, unauthenticatedBytes int) Slots {
 	slots := r.slots(all, unauthenticatedBytes, httpConnectionBytes)
 	if r.Identify == nil {
@@ -60,7 +60,7 @@ func (r Rules) HTTPSlots(all, unauthenticatedBytes int) Slots {
 	return slots
 }
 
-// GRPCPlaces is HTTPPlaces for gRPC, whose clients report a connection that is turned away as UNAVAILABLE.
+// GRPCSlots is HTTPSlots for gRPC, whose clients report a connection that is turned away as UNAVAILABLE.
 func (r Rules) GRPCSlots(all, unauthenticatedBytes int) Slots {
 	return r.slots(all, unauthenticatedBytes, grpcConnectionBytes)
 }
@@ -73,11 +73,11 @@ func (r Rules) slots(all, unauthenticatedBytes, connectionBytes int) Slots {
 	return Slots{All: all, Unauthenticated: fit, Kept: fit, Grace: unauthenticatedGrace, Wait: longestWait}
 }
 
-// Listen accepts TCP connections. One that finds no place waits as a bare socket, which costs next to nothing.
-// It does not wait in the kernel's backlog, since nobody there can be refused, or overtake the strangers ahead of it.
+// Listen accepts TCP connections. One that finds no slot waits as a bare socket, which costs next to nothing.
+// It does not wait in the kernel's backlog, since nobody there can be refused, or overtake the unauthenticated clients ahead of it.
 //
-// Those that wait are served in the order that lanes gives. Each takes the place of the oldest stranger whose grace is over.
-// A connection that has shown a token is closed only if it is idle, and more than Places.Kept have shown one.
+// Those that wait are served in the order that lanes gives. Each takes the slot of the oldest unauthenticated client whose grace is over.
+// A connection that has shown a token is closed only if it is idle, and more than Slots.Kept have shown one.
 func Listen(address string, slots Slots) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -104,7 +104,7 @@ type boundedListener struct {
 	begin   sync.Once
 	arrived chan *net.TCPConn
 	failed  chan error
-	// changed says that a place may have become free.
+	// changed says that a slot may have become free.
 	changed chan struct{}
 	// backlogTaken belongs to Accept. It says that no more connections come, and emptied that all have been handed to the server.
 	backlogTaken bool
@@ -113,7 +113,7 @@ type boundedListener struct {
 	close        func()
 
 	mu sync.Mutex
-	// waiting has the connections that have no place, and strangers those whose place can be taken. The oldest come first.
+	// waiting has the connections that have no slot, and unauthenticated those whose slot can be taken. The oldest come first.
 	waiting, unauthenticated list.List
 	// Each connection that waits is also in a lane.
 	lanes lanes
@@ -123,7 +123,7 @@ type boundedListener struct {
 	// steady counts those of them that were in steady use at the last look.
 	steady   int
 	peekedAt time.Time
-	// served counts the connections that have a place, and leaving those of them that have been displaced.
+	// served counts the connections that have a slot, and leaving those of them that have been displaced.
 	served, leaving int
 }
 
@@ -210,7 +210,7 @@ func (l *boundedListener) stopWaiting(c *countedConn) {
 
 func (l *boundedListener) notify() { notify(l.changed) }
 
-// next returns a connection that has been given a place, or else when to look again.
+// next returns a connection that has been given a slot, or else when to look again.
 func (l *boundedListener) next() (*countedConn, time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -264,7 +264,7 @@ func (l *boundedListener) turnAway(c *countedConn) {
 	_ = c.socket.Close()
 }
 
-// displaceOldest ends the input of the oldest stranger. Its place is free only once its server has let go of its buffers.
+// displaceOldest ends the input of the oldest unauthenticated client. Its slot is free only once its server has let go of its buffers.
 func (l *boundedListener) displaceOldest() {
 	c := l.unauthenticated.Remove(l.unauthenticated.Front()).(*countedConn)
 	c.displaced = true
@@ -284,7 +284,7 @@ type halfCloser interface {
 	CloseWrite() error
 }
 
-// A countedConn has one of a boundedListener's places, or waits for one.
+// A countedConn has one of a boundedListener's slots, or waits for one.
 type countedConn struct {
 	halfCloser
 	socket   *net.TCPConn
@@ -293,7 +293,7 @@ type countedConn struct {
 	// hasTurn says that nothing has been written since it last took one of the Turns.
 	hasTurn     atomic.Bool
 	nonblocking nonblockingSocket
-	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
+	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its slot.
 	since                                time.Time
 	asWaiting, inLine, asUnauthenticated *list.Element
 	lane                                 *lane

@@ -45,7 +45,7 @@ func (p *poller) control(op int, socket syscall.RawConn, event *unix.EpollEvent)
 	return cmp.Or(ofPoller, ofSocket, ofCall)
 }
 
-// await returns the seats of some sockets that have input or have ended.
+// await returns the poll slots of some sockets that have input or have ended.
 func (p *poller) await() ([]int32, error) {
 	var n int
 	err := p.raw.Read(func(epoll uintptr) bool {

@@ -21,7 +21,7 @@ type rationedConn struct {
 	halfCloser
 	// allowance belongs to the goroutine that reads.
 	allowance int
-	// unfinished says that the last read found too little in a hall, so that the next goes on with its allowance.
+	// unfinished says that the last read found too little in an event loop, so that the next goes on with its allowance.
 	unfinished bool
 }
 

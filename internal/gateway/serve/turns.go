@@ -9,7 +9,7 @@ import (
 // turnsPerCore is how many small requests in a second take about a third of a core, each on a connection of its own.
 const turnsPerCore = 6000
 
-// requestsPerTurn is how many requests a hall serves in the time of one of those.
+// requestsPerTurn is how many requests an event loop serves in the time of one of those.
 const requestsPerTurn = 2
 
 // Turns bound the processor time that clients get while the node needs it for work that has a deadline.

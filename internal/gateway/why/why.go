@@ -20,7 +20,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// These bound one explanation. It reads no further once patience is over, as when it meets shards that are down.
+// These bound one explanation. It reads no further once readTimeout is over, as when it meets shards that are down.
 const (
 	maxInstances, maxWaits, maxFindings, maxRoots = 200, 500, 50, 10
 	readTimeout                                   = 8 * time.Second

@@ -24,7 +24,7 @@ type asker struct {
 }
 
 // askerOf knows a browser by its token if the issuer has signed that, although it may have expired. Behind a
-// proxy, that is all that tells a person from a stranger.
+// proxy, that is all that tells a person from an unauthenticated caller.
 func (s *SignIn) askerOf(r *http.Request) asker {
 	if token := cookieValue(r, tokenCookie); token != "" {
 		if _, err := s.provider.verify(r.Context(), token); err == nil || errors.Is(err, errExpired) {

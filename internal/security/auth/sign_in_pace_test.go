@@ -17,7 +17,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
-func TestAStrangerSpendsOnlyItsOwnAllowance(t *testing.T) {
+func TestAnUnauthenticatedClientSpendsOnlyItsOwnAllowance(t *testing.T) {
 	provider := authtest.Start(t, time.Hour)
 	config := Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles", ClientID: "console", ConsoleURL: "http://localhost"}
 	g, err := NewGuard(t.Context(), config, slog.New(slog.DiscardHandler))
@@ -58,12 +58,12 @@ func allowedAfterAFlood(host byte) bool {
 	return pace.allow(at(host), now)
 }
 
-func TestStrangersAtDozensOfAddressesDelayNobodyElsewhere(t *testing.T) {
+func TestUnauthenticatedClientsAtDozensOfAddressesDelayNobodyElsewhere(t *testing.T) {
 	require.True(t, allowedAfterAFlood(50))
 }
 
-func TestAStrangerAtAPersonsOwnAddressDoesNotDelayASignIn(t *testing.T) {
-	knownissue.Expect(t, "strangers-delay-sign-in", "Should be true", func(t testing.TB) { require.True(t, allowedAfterAFlood(0)) })
+func TestAnUnauthenticatedClientAtAPersonsOwnAddressDoesNotDelayASignIn(t *testing.T) {
+	knownissue.Expect(t, "unauthenticated-delay-sign-in", "Should be true", func(t testing.TB) { require.True(t, allowedAfterAFlood(0)) })
 }
 
 func TestAGrantIsSentAgainOnlyIfTheProviderHasNotJudgedIt(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Interval is how long a change may go unnoticed, if loading takes no longer than Patience.
+// Interval is how long a change may go unnoticed, if loading takes no longer than LoadTimeout.
 const Interval, LoadTimeout = time.Second, 300 * time.Millisecond
 
 // TrustedFor is how long a file that can revoke a credential counts after it was last read. It leaves an operator time to act on the alert.

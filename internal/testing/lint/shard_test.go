@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	// A table, or a kind of row in an instance's annex.
+	// A table, or a kind of an instance's auxiliary rows.
 	tableName = regexp.MustCompile(`^(Table|Aux)[A-Z]`)
 	// These files say how all tables are split and converted.
 	acrossTables = []string{"internal/shard/split_ownership.go", "internal/shard/convert.go"}

@@ -207,7 +207,7 @@ func (w *world) mustFindOrWait(starts, forgotten []*record.Call) {
 }
 
 // A and B acknowledge writes while C is away. Then A dies, and B forgets them.
-func TestAnArbiterVouchesForNoOlderOrEmptyDisk(t *testing.T) {
+func TestAnArbiterAttestsNoOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for _, s := range []lostWrites{
 		{stop: record.Kill, disk: record.Rollback}, {stop: record.Kill, disk: record.Wipe},

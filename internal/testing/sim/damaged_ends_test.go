@@ -30,7 +30,7 @@ func zeroEnd(segment *inode, earlier []byte) {
 func vanishEnd(segment *inode, earlier []byte) { segment.data = earlier }
 
 // startAndDamage has A and B acknowledge a start without C. At once some of the two lose power, and with that all
-// writes to their receipts that are not synced. Their logs are damaged from the start on. It returns copies of their sound
+// writes to their commit records that are not synced. Their logs are damaged from the start on. It returns copies of their sound
 // disks, and a function that restarts them and C.
 func (w *world) startAndDamage(damage logDamage, victims ...*node) (starts []*record.Call, sound []*inode, restart func()) {
 	w.revise(w.nodes[0], 1)
@@ -118,7 +118,7 @@ func TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage(t *testing.T) {
 	}
 }
 
-// The receipts of all three nodes are late, and the power fails as soon as the start is acknowledged. The shard goes on
+// The commit records of all three nodes are late, and the power fails as soon as the start is acknowledged. The shard goes on
 // by itself, or waits for its true disks.
 func TestAStartSurvivesABlackoutThatDamagesItOnTwoOrThreeDisks(t *testing.T) {
 	t.Parallel()
@@ -163,8 +163,8 @@ func (w *world) damageInBlackout(damage logDamage, victims []*node) {
 	w.mustKeep(starts)
 }
 
-// A replica that reboots drops an entry without a receipt, so nothing may rest on one, however new it is.
-func TestNothingIsAcknowledgedWithoutReceipts(t *testing.T) {
+// A replica that reboots drops an entry without a commit record, so nothing may rest on one, however new it is.
+func TestNothingIsAcknowledgedWithoutCommitRecords(t *testing.T) {
 	t.Parallel()
 	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
 		w.open()

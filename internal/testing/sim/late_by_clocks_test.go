@@ -86,7 +86,7 @@ func TestAStepOfAShardsClocksDoesNotMisplaceADelayedWait(t *testing.T) {
 	}
 }
 
-// eachOffsetBehindALink has the mailboxes' clocks step just as their link slows down by more than that.
+// eachOffsetBehindALink has the correlation buffers' clocks step just as their link slows down by more than that.
 func eachOffsetBehindALink(t *testing.T, script func(t *testing.T, d distantSites, third site)) {
 	t.Parallel()
 	for _, ahead := range []time.Duration{-900 * time.Millisecond, -290 * time.Millisecond, -25 * time.Millisecond, 25 * time.Millisecond, 290 * time.Millisecond, 900 * time.Millisecond} {

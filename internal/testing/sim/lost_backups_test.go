@@ -303,7 +303,7 @@ func TestAWholeBackupIsKeptAlthoughAllDisksWereSetBackToItsBeginning(t *testing.
 	})
 }
 
-// The parts from before the setback are kept, and the missing one is added from the older rows.
+// The parts from before the rollback are kept, and the missing one is added from the older rows.
 func TestAPartialBackupHasNoEffectWithoutItsCauseAfterAllDisksWereSetBackToItsBeginning(t *testing.T) {
 	t.Parallel()
 	delivered, causeless := setBackToTheBeginningOfABackup(t, reliablePlan(1, 3), true)

@@ -18,7 +18,7 @@ func notingPlan(seed uint64) plan {
 	return p
 }
 
-// backUpStateDir copies a node's lasting receipts, and returns the function that sets them back.
+// backUpStateDir copies a node's external commit records, and returns the function that sets them back.
 func (w *world) backUpStateDir(n *node) (restore func()) {
 	m := w.catalog()
 	disks := identity.Disks{StateFS: w.archive, StateDir: stateDir}
@@ -67,7 +67,7 @@ func TestALostFolderBesideAnOlderMachineStillWaits(t *testing.T) {
 	}
 }
 
-// The damage may hit a batch without a receipt, and the shards then go on.
+// The damage may hit a batch without a commit record, and the shards then go on.
 func TestALostFolderBesideADamagedLastBatchLosesNothing(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {

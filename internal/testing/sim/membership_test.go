@@ -157,7 +157,7 @@ func TestAWipedNodeThatFoundedItsClusterAloneRejoinsIt(t *testing.T) {
 	}
 }
 
-// The stranger has the same address and the same node id, and a longer log.
+// The outsider has the same address and the same node id, and a longer log.
 func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "stranger", func(t *testing.T, seed uint64) {

@@ -281,7 +281,7 @@ func TestAChildsIncidentIsAcknowledgedOnlyOnceTheShardOfItsParentIsBack(t *testi
 }
 
 // All instances are of one process. A timer leads each to a wait for its own signal, and to a deadline.
-func TestOnlyTheFamiliesThatWaitForTheShardOfASignalHaveLateTimers(t *testing.T) {
+func TestOnlyTheCallTreesThatWaitForTheShardOfASignalHaveLateTimers(t *testing.T) {
 	t.Parallel()
 	withDoomedCell(t, "", func(d doomedCell) {
 		d.deploy(sketched("lookout", "nap: intermediateCatchEvent; duration PT5S\nrest: serviceTask; job rest\n"+

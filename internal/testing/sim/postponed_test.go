@@ -10,7 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-// A sleeper's timer leads to a call that spreads, to one within its family, and to a signal that starts an echo and that a
+// A sleeper's timer leads to a call that spreads, to one within its call tree, and to a signal that starts an echo and that a
 // listener waits for. An alarm is started by a timer of its own.
 var postponedModels = map[string]string{
 	"sleeper": `

@@ -166,7 +166,7 @@ func (n *inode) nodeDir() string {
 // damageEndOfLog flips a bit in the last record of the Raft log, which then looks like a torn write.
 func (n *node) damageEndOfLog() { n.damageRecordBefore(math.MaxInt) }
 
-// damageAcknowledgedEndOfLog does so to the last record that has a receipt.
+// damageAcknowledgedEndOfLog does so to the last record that has a commit record.
 func (n *node) damageAcknowledgedEndOfLog() {
 	commitRecord := n.disk.find(n.ownDir(n.disk) + "/log/receipt").data
 	n.damageRecordBefore(int(binary.LittleEndian.Uint64(commitRecord[8:])))

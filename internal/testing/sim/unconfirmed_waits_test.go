@@ -430,7 +430,7 @@ func TestAFullNodeAcknowledgesTheWritesWhoseHoldsEndInTime(t *testing.T) {
 			sleepers[n] = sleeper{w.command(start).Key, box}
 		}
 		all(w, sleepers, func(s sleeper) { w.mustHaveEvent(record.Key(s.key), record.MessageWaitOpened) })
-		w.sleep(time.Second) // The mailboxes hear of the waits.
+		w.sleep(time.Second) // The correlation buffers hear of the waits.
 		faults := taskGroup{scheduler: &w.scheduler}
 		faults.spawn(func() { all(w, paused, func(n *node) { w.pause(n, 3*time.Second) }) })
 		began := w.now

@@ -38,7 +38,7 @@ func isOfAnotherCluster(cursor, cluster string) bool {
 	return ok && at.Cluster != 0 && fmt.Sprintf("%016x", at.Cluster) != cluster
 }
 
-// A doubt is an instance's exported events from near the backup's time, in order.
+// A borderline is an instance's exported events from near the backup's time, in order.
 type borderline struct {
 	Instance int64
 	Versions []int64

@@ -26,7 +26,7 @@ func (r *rig) find(node uint64, finding func(ids []uint64) *wire.Finding) {
 	}
 }
 
-func TestALostCallIsCopiedWithoutDoubt(t *testing.T) {
+func TestALostCallIsCopiedAndNotInDoubt(t *testing.T) {
 	for _, kind := range []wire.Call_Kind{wire.Call_START, wire.Call_READ, wire.Call_LEASE} {
 		r := newRig(t)
 		req, attempt := r.sendToLeader(kind)

@@ -87,7 +87,7 @@ func (r *Router) pingOwnReplica(ping *wire.Call) {
 
 // replyToSelf takes a reply to whichever of this node's routers it is for.
 func (r *Router) replyToSelf(reply *wire.Reply) {
-	// A shortcut's id comes from a log, and so may be that of a run with more lanes.
+	// A direct reply's id comes from a log, and so may be that of a run with more lanes.
 	if id := laneOf(reply.Id); id == r.Lane {
 		r.ReceiveReply(r.Self, reply)
 	} else if int(id) < len(r.Lanes.routers) {

@@ -45,7 +45,7 @@ func newLanesRig(t *testing.T) (r *rig, running *lane.ID) {
 	return r, running
 }
 
-func TestARequestKeepsItsDoubtAndItsDeadlineThroughThreeLanes(t *testing.T) {
+func TestARequestStaysInDoubtAndKeepsItsDeadlineThroughThreeLanes(t *testing.T) {
 	r, running := newLanesRig(t)
 	r.beginSplit() // The catalog gets no further.
 	var doneOn []lane.ID

@@ -38,7 +38,7 @@ const (
 	// verdictAfter is how long a search lasts at least, besides one interval of pings. In that time old suspicions are
 	// checked again, and a neighbour can find a leader that this node cannot reach.
 	verdictAfter = 11 * tick
-	// watchFor is how long a search goes on after the latest impatient call.
+	// watchFor is how long a search goes on after the latest fail-fast call.
 	watchFor = time.Minute
 	// downPingInterval is how often each group that is down has a round of pings of its own, at most.
 	downPingInterval = 20 * tick
@@ -57,7 +57,7 @@ type outage struct {
 	aloneUntil map[uint64]time.Duration
 }
 
-// Down reports whether impatient calls to an address are being given up at once. It is safe on any goroutine.
+// Down reports whether fail-fast calls to an address are being given up at once. It is safe on any goroutine.
 func (r *Router) Down(to Address) bool {
 	group := to.group(r.ShardMap())
 	return slices.Contains(*r.owner(group).down.Load(), group)

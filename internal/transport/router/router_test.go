@@ -253,7 +253,7 @@ func TestARequestIsParkedUntilALeaderAnswersAPing(t *testing.T) {
 	require.Empty(t, r.sent, "the leader is known, so no ping is needed")
 }
 
-func TestARequestThatWasOnlyParkedTimesOutWithoutDoubt(t *testing.T) {
+func TestARequestThatWasOnlyParkedTimesOutAndIsNotInDoubt(t *testing.T) {
 	r := newRig(t)
 	req := r.request(Slot(0), wire.Call_WRITE)
 	r.clock.Advance(Timeout - tick)
@@ -290,7 +290,7 @@ func TestARequestThatIsSentAgainKeepsItsDeadline(t *testing.T) {
 	r.requireNoAttempt()
 }
 
-func TestARefusalDoesNotClearTheDoubtOfAnEarlierAttempt(t *testing.T) {
+func TestARefusalLeavesAnEarlierAttemptInDoubt(t *testing.T) {
 	r := newRig(t)
 	req, first := r.sendToLeader(wire.Call_WRITE)
 	r.answer(first, wire.Reply_NOT_YET)

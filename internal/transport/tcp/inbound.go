@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxHandshakes bounds the connections in a room, which have not yet shown that they come from a node.
+	// maxHandshakes bounds the connections in a pool, which have not yet shown that they come from a node.
 	maxHandshakes = 1024
 	// maxLinks bounds those that have. It leaves room for each node of the largest cluster to reconnect.
 	maxLinks = 4096
@@ -18,7 +18,7 @@ const (
 
 // inbound bounds the connections to the peer port.
 //
-// A host with which this node has had a link gets a room apart from all others, so that strangers
+// A host with which this node has had a link gets a pool apart from all others, so that unauthenticated peers
 // elsewhere cannot delay a node that restarts there. It must still prove itself like anybody else.
 type inbound struct {
 	unknownHosts, knownHosts handshakePool
@@ -72,11 +72,11 @@ func (in *inbound) closeLink() {
 	in.links--
 }
 
-// A room holds unfinished handshakes.
+// A handshakePool holds unfinished handshakes.
 //
-// Anybody can open a connection and stay silent. If new connections were refused at the bound, a
-// stranger could thereby keep nodes out. So the address with the most loses its oldest instead. A
-// node finishes its own within a few round trips, and its link is then out of a stranger's reach.
+// Anybody can open a connection and stay silent. If new connections were refused at the bound, an
+// unauthenticated peer could thereby keep nodes out. So the address with the most loses its oldest instead. A
+// node finishes its own within a few round trips, and its link is then out of an unauthenticated peer's reach.
 type handshakePool struct {
 	// turns has an element for each handshake that is at work.
 	turns chan struct{}

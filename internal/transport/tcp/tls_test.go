@@ -185,7 +185,7 @@ func (r *recorder) Write(p []byte) (int, error) {
 	return r.Conn.Write(p)
 }
 
-// A server asks for a second greeting if the first has no key that suits it. A stranger need not wait to be asked.
+// A server asks for a second greeting if the first has no key that suits it. An unauthenticated peer need not wait to be asked.
 func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
 	ours, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
@@ -226,7 +226,7 @@ func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
 	require.Equal(t, 1, next(t, taken))
 }
 
-// floodable returns a node, and a function after which strangers at 127.0.0.1 have all the turns that they can get.
+// floodable returns a node, and a function after which unauthenticated peers at 127.0.0.1 have all the turns that they can get.
 // Their handshakes work until the test ends, as an endless series of them would.
 func floodable(t *testing.T, config *tls.Config) (n node, flood func()) {
 	working := make(chan struct{}, maxHandshakes)
@@ -252,7 +252,7 @@ func floodable(t *testing.T, config *tls.Config) (n node, flood func()) {
 	}
 }
 
-func TestANodeThatRestartsAtAKnownHostGetsPastStrangers(t *testing.T) {
+func TestANodeThatRestartsAtAKnownHostGetsPastUnauthenticatedPeers(t *testing.T) {
 	const host = "127.0.0.2"
 	probe, err := net.Listen("tcp", host+":0")
 	if err != nil {
@@ -281,13 +281,13 @@ func TestANodeThatRestartsAtAKnownHostGetsPastStrangers(t *testing.T) {
 	}
 }
 
-// A link that kept its place would be closed as the oldest handshake, once enough strangers had come.
+// A link that kept its place would be closed as the oldest handshake, once enough unauthenticated peers had come.
 func TestALinkKeepsNeitherAPlaceNorATurnInARoom(t *testing.T) {
 	ours, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
 	member := issue(t, ours, "127.0.0.1", time.Hour)
 	to := listenWithTLS(t, "127.0.0.1", member)
-	// The first link makes the host known, so the second passes through the other room.
+	// The first link makes the host known, so the second passes through the other pool.
 	for _, r := range []*handshakePool{&to.inbound.unknownHosts, &to.inbound.knownHosts} {
 		from := listenWithTLS(t, "127.0.0.1", member)
 		sendUntilHeard(t, from, to.Address(), to, []byte(from.Address()))
@@ -299,7 +299,7 @@ func TestALinkKeepsNeitherAPlaceNorATurnInARoom(t *testing.T) {
 	}
 }
 
-func TestANodeAtANewHostGetsPastStrangers(t *testing.T) {
+func TestANodeAtANewHostGetsPastUnauthenticatedPeers(t *testing.T) {
 	ours, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
 	member := issue(t, ours, "127.0.0.1", time.Hour)
@@ -311,5 +311,5 @@ func TestANodeAtANewHostGetsPastStrangers(t *testing.T) {
 		defer conn.Close()
 	}
 	require.NotErrorIs(t, err, context.DeadlineExceeded, "the node neither serves the caller nor lets it go")
-	knownissue.Expect(t, "strangers-crowd-out-callers", "Received unexpected error", func(t testing.TB) { require.NoError(t, err) })
+	knownissue.Expect(t, "unauthenticated-crowd-out-callers", "Received unexpected error", func(t testing.TB) { require.NoError(t, err) })
 }

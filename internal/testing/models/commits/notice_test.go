@@ -1,12 +1,12 @@
 package commits
 
-// notices models another way to overlap a publication's commits, in which no instance moves before the mailbox has committed.
+// notices models another way to overlap a publication's commits, in which no instance moves before the buffer has committed.
 //
 // The leader that admits a publication sends the wait a notice instead of an offer. The instance commits only that the wait is
 // in doubt, so that requests and reads queue. The message itself comes by today's protocol, which runs unchanged.
 type notices struct {
 	today publication
-	// timersGoOn lets a timer end a doubt without the mailbox's answer, as it must to fire in time while that shard is down.
+	// timersGoOn lets a timer end a doubt without the buffer's answer, as it must to fire in time while that shard is down.
 	timersGoOn bool
 }
 

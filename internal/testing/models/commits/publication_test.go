@@ -2,9 +2,9 @@ package commits
 
 import "slices"
 
-// publication models one mailbox, two waits on another shard, and the calls that publish to that mailbox.
+// publication models one buffer, two waits on another shard, and the calls that publish to that buffer.
 //
-// The mailbox commits a grant to its only wait. A leader that knows of the grant offers a publication to that wait
+// The buffer commits a grant to its only wait. A leader that knows of the grant offers a publication to that wait
 // as soon as it admits it, so that both shards commit at once. The caller's node acknowledges when it has heard of both commits.
 type publication struct {
 	// sends has what each call publishes. Equal elements are a client's repeats.
@@ -62,7 +62,7 @@ type world struct {
 	box   buffer
 	waits [2]wait
 	calls [3]call
-	// deposed is the grant that a former leader of the mailbox still believes in.
+	// deposed is the grant that a former leader of the buffer still believes in.
 	deposed grant
 	faults  uint8
 }
@@ -70,7 +70,7 @@ type world struct {
 type buffer struct {
 	// rows has the messages in their order.
 	rows [2]row
-	// subscribed has the waits that the mailbox believes to be open, and offered what it has offered to each.
+	// subscribed has the waits that the buffer believes to be open, and offered what it has offered to each.
 	subscribed [2]bool
 	offered    [2]message
 	grant      grant
@@ -85,9 +85,9 @@ type row struct {
 
 type wait struct {
 	opened, closed bool
-	// confirmed says that the mailbox owed it nothing, so that the request which opened it is acknowledged.
+	// confirmed says that the buffer owed it nothing, so that the request which opened it is acknowledged.
 	confirmed bool
-	// took is the journal. early says that this came by an early offer, and heard that the mailbox knows of the closing.
+	// took is the journal. early says that this came by an early offer, and heard that the buffer knows of the closing.
 	took         message
 	early, heard bool
 }
@@ -149,7 +149,7 @@ func (p publication) owed(b *buffer, w int) message {
 	return message{}
 }
 
-// advance ends every commit of the mailbox. It makes the ordinary offers, one at a time for each process.
+// advance ends every commit of the buffer. It makes the ordinary offers, one at a time for each process.
 func (p publication) advance(b *buffer) {
 	for w, subscribed := range b.subscribed {
 		busy := b.offered[w].id != 0 || !p.twoProcesses && b.offered[1-w].id != 0
@@ -210,7 +210,7 @@ func (p publication) hearClosing(s *world, w int) {
 	r.delivered[p.processOf(w)] = true
 }
 
-// bufferSteps takes a call through the mailbox's log.
+// bufferSteps takes a call through the buffer's log.
 func (p publication) bufferSteps(s *world, c int, do doer[world]) {
 	switch it := s.calls[c]; it.stage {
 	case unsent:
@@ -233,7 +233,7 @@ func (p publication) bufferSteps(s *world, c int, do doer[world]) {
 	}
 }
 
-// giveUp ends a call that the mailbox has not stored.
+// giveUp ends a call that the buffer has not stored.
 func (c *call) giveUp(refusesAnyway bool) {
 	if c.early == 0 || refusesAnyway {
 		c.end(refused)

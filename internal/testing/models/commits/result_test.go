@@ -1,11 +1,11 @@
 package commits
 
-// result models one job, the wait that follows it, and one mailbox with one message.
+// result models one job, the wait that follows it, and one buffer with one message.
 //
 // The instance's leader sends a provisional subscription as soon as it admits a result, so that both shards commit at
-// once. The caller's node acknowledges when the mailbox owes the wait nothing, and the instance's reply names the wait.
+// once. The caller's node acknowledges when the buffer owes the wait nothing, and the instance's reply names the wait.
 type result struct {
-	// here says for each call whether its variables lead to the modelled mailbox. Calls that agree in this are repeats.
+	// here says for each call whether its variables lead to the modelled buffer. Calls that agree in this are repeats.
 	here    []bool
 	faults  uint8
 	mistake mistake
@@ -33,9 +33,9 @@ const (
 )
 
 type jobWorld struct {
-	// These are the instance's rows. waitsHere says that the accepted result has led to the modelled mailbox.
+	// These are the instance's rows. waitsHere says that the accepted result has led to the modelled buffer.
 	done, waitsHere, declined, took bool
-	// These are the mailbox's rows. announced says that it has had the wait's ordinary update.
+	// These are the buffer's rows. announced says that it has had the wait's ordinary update.
 	subscription                 subscription
 	announced, stored, delivered bool
 	// These may be in the network, from their first sending on.
@@ -156,7 +156,7 @@ func (r result) bufferSteps(s *jobWorld, do doer[jobWorld]) {
 	}
 }
 
-// offerSteps is the instance's side of an offer, and of the mailbox's question about a subscription that stays provisional.
+// offerSteps is the instance's side of an offer, and of the buffer's question about a subscription that stays provisional.
 func (r result) offerSteps(s *jobWorld, do doer[jobWorld]) {
 	decline := func(stores bool) func(*jobWorld) {
 		return func(s *jobWorld) {

@@ -13,7 +13,7 @@ import (
 // over a network. The contract gives no figure; this is half the smallest step injected.
 const drift = 100 * time.Millisecond
 
-// A mailbox is the messages published under one name and correlation key, and
+// A correlationBuffer is the messages published under one name and correlation key, and
 // the instances that have that key.
 type correlationBuffer struct {
 	messages []*request

@@ -19,7 +19,7 @@ type file struct {
 	modified time.Time
 }
 
-// filesIn lists the files under dir, the most recently written first. The log's receipt comes last, because it is
+// filesIn lists the files under dir, the most recently written first. The log's commit record comes last, because it is
 // written after every batch, and would draw all the damage that is meant for those.
 func filesIn(dir string) ([]file, error) {
 	var files []file

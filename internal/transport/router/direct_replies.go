@@ -13,10 +13,10 @@ import (
 
 // This is the router's part of shardhost/shortcuts.go, by which a second shard answers a call to the first.
 
-// DirectReplyLife is how long after its sending an attempt can be answered by a shortcut.
+// DirectReplyLife is how long after its sending an attempt can be answered by a direct reply.
 const DirectReplyLife = 500 * time.Millisecond
 
-// A cluster of up to largestCell nodes takes no shortcuts. They cost processor time, and its frames go along with those of Raft.
+// A cluster of up to largestCell nodes takes no direct replies. They cost processor time, and its frames go along with those of Raft.
 const largestCell = 5
 
 // offersDirectReply reports whether a request's latest attempt may be answered by one.
@@ -24,7 +24,7 @@ func (r *Router) offersDirectReply(req *Request) bool {
 	return req.TakesDirectReply && req.via != r.Self && r.ShardMap().NodeCount() > largestCell
 }
 
-// nameAttempt tells the shard that is about to get a call where a shortcut is to go.
+// nameAttempt tells the shard that is about to get a call where a direct reply is to go.
 func nameAttempt(from uint64, call *wire.Call) {
 	if call.TakesDirectReply {
 		// Two encoded messages, one after the other, decode as one.
@@ -32,7 +32,7 @@ func nameAttempt(from uint64, call *wire.Call) {
 	}
 }
 
-// Answer sends a shortcut's response to the node that waits for it, which may be this one.
+// Answer sends a direct reply's response to the node that waits for it, which may be this one.
 func (r *Router) Answer(to *record.Attempt, response *api.Response) {
 	reply := &wire.Reply{Id: to.Id, Response: response, DirectReply: true}
 	if to.Node == r.Self {

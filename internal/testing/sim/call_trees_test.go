@@ -55,14 +55,14 @@ start -> end`,
 // The tickers are deployed again and again, and lie on several shards.
 var tickers = []string{"ticker-a", "ticker-b", "ticker-c"}
 
-// TestFamilies runs child instances, throws and timer starts under the faults of the
+// TestCallTrees runs child instances, throws and timer starts under the faults of the
 // seeds. The rules of `millrace verify` know none of these models, so judgeCallTrees does.
-func TestFamilies(t *testing.T) {
+func TestCallTrees(t *testing.T) {
 	t.Parallel()
 	runCallTrees(t, drawPlan, max(1, *seedCount/5))
 }
 
-func TestFamiliesWithMoves(t *testing.T) {
+func TestCallTreesWithMoves(t *testing.T) {
 	t.Parallel()
 	runCallTrees(t, drawMovingPlan, max(1, *seedCount/10))
 }
@@ -91,7 +91,7 @@ type callTrees struct {
 	households, tickerKeys []uint64
 	// watching says that a child waits for a signal as it starts, so that all calls are held.
 	watching bool
-	// spread says that a message ends a household's patience. With a timer, all its children are on its own shard.
+	// spread says that a message ends a household's time limit. With a timer, all its children are on its own shard.
 	spread bool
 	// silentFrom is when the last ticker must have stopped.
 	silentFrom record.Time

@@ -10,7 +10,7 @@ import (
 // errWouldWait is a temporary net.Error, after which TLS can go on reading.
 var errWouldWait error = syscall.EAGAIN
 
-// A nonblockingSocket is a socket as a hall uses it. It never waits.
+// A nonblockingSocket is a socket as an event loop uses it. It never waits.
 type nonblockingSocket struct {
 	on bool
 	// mayRead allows one system call. Without it a read finds nothing.
@@ -68,7 +68,7 @@ func (s *nonblockingSocket) Write(p []byte) (n int, err error) {
 	return len(p), nil
 }
 
-// sendRest sends what a hall could not. It closes the connection if it fails.
+// sendRest sends what an event loop could not. It closes the connection if it fails.
 func (c *countedConn) sendRest(timeout time.Duration) {
 	if len(c.nonblocking.unsent) == 0 {
 		return

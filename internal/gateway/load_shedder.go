@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// The door has room for the requests that the node has lately answered in shedWindow, within these bounds. The second is for each core.
+	// The load shedder has room for the requests that the node has lately answered in shedWindow, within these bounds. The second is for each core.
 	shedWindow          = 100 * time.Millisecond
 	leastRoom, mostRoom = 64, 1000
 	// heldBackFor is how long the starts of a source are held back after a refusal.
 	heldBackFor = time.Second
 )
 
-// A door keeps starts from taking the connections and calls that running instances need.
+// A loadShedder keeps starts from taking the connections and calls that running instances need.
 //
 // The problem: a REST client has only so many connections, and a gRPC connection only so many calls. A shard lets a backlog
 // of seconds form before it has found its level. That takes them all, and every further request then waits in the
@@ -36,7 +36,7 @@ type loadShedder struct {
 	opened          time.Time
 
 	mu sync.Mutex
-	// heldBack is by a hash of the source. One that loses its place to another is let through, until it is refused again.
+	// heldBack is by a hash of the source. One that loses its slot to another is let through, until it is refused again.
 	heldBack [256]heldSource
 	// room was measured at measuredAt, when so many had been answered.
 	room, answeredThen int64

@@ -21,7 +21,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// A eventLoopRig echoes bodies, and says in a header whether it did so in a hall. Requests for /wait put what answers them into waiting.
+// An eventLoopRig echoes bodies, and says in a header whether it did so in an event loop. Requests for /wait put what answers them into waiting.
 type eventLoopRig struct {
 	t       *testing.T
 	server  *HTTP
@@ -76,7 +76,7 @@ func posting(path, body string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
 }
 
-// join returns a connection whose last request was served in a hall.
+// join returns a connection whose last request was served in an event loop.
 func (r *eventLoopRig) join() *client {
 	c := r.plain("")
 	if r.trust != nil {
@@ -100,7 +100,7 @@ func (r *eventLoopRig) requireNothingLeft() {
 	}, waitCtx, time.Millisecond)
 }
 
-func TestRequestsInAnyPiecesAreAnsweredInOrderInAndOutOfAHall(t *testing.T) {
+func TestRequestsInAnyPiecesAreAnsweredInOrderInAndOutOfAnEventLoop(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		r := newEventLoopRig(t, Rules{Timeout: time.Hour}, secure)
 		random := rand.New(rand.NewPCG(1, 2))
@@ -140,7 +140,7 @@ func TestRequestsInAnyPiecesAreAnsweredInOrderInAndOutOfAHall(t *testing.T) {
 	}
 }
 
-func TestAnAmbiguousRequestEndsAConnectionInAHall(t *testing.T) {
+func TestAnAmbiguousRequestEndsAConnectionInAnEventLoop(t *testing.T) {
 	r := newEventLoopRig(t, Rules{Timeout: time.Hour}, false)
 	for request, status := range ambiguousRequests {
 		c := r.join()
@@ -153,7 +153,7 @@ func TestAnAmbiguousRequestEndsAConnectionInAHall(t *testing.T) {
 	r.requireNothingLeft()
 }
 
-func TestNoMemberHoldsUpAHall(t *testing.T) {
+func TestNoMemberHoldsUpAnEventLoop(t *testing.T) {
 	asked := make(chan struct{})
 	provider := make(chan struct{})
 	noteAsked := sync.OnceFunc(func() { close(asked) })
@@ -167,7 +167,7 @@ func TestNoMemberHoldsUpAHall(t *testing.T) {
 		}
 		return api.Caller{Role: api.RoleAdmin}
 	}
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The server then has one hall.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // The server then has one event loop.
 	r := newEventLoopRig(t, rules, false)
 	unread := r.join()
 	unknown := r.join()
@@ -198,7 +198,7 @@ func TestNoMemberHoldsUpAHall(t *testing.T) {
 	r.requireNothingLeft()
 }
 
-func TestAShutdownAnswersWhatAHallHasTaken(t *testing.T) {
+func TestAShutdownAnswersWhatAnEventLoopHasTaken(t *testing.T) {
 	r := newEventLoopRig(t, Rules{Timeout: time.Hour}, false)
 	idle := r.join()
 	busy := r.join()
@@ -212,7 +212,7 @@ func TestAShutdownAnswersWhatAHallHasTaken(t *testing.T) {
 	r.requireNothingLeft()
 }
 
-func TestASilentMemberOfAHallIsClosed(t *testing.T) {
+func TestASilentMemberOfAnEventLoopIsClosed(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	r := newEventLoopRig(t, Rules{Timeout: time.Second}, false)

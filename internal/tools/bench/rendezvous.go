@@ -16,7 +16,7 @@ const (
 	redialAfter = 100 * time.Millisecond
 )
 
-// A meeting joins the generators of a run, so that they begin each trial together and
+// A rendezvous joins the generators of a run, so that they begin each trial together and
 // judge it by the measurements of all. The first listens, and the others connect to it.
 type rendezvous struct {
 	hosting bool
@@ -28,7 +28,7 @@ type line struct {
 	*json.Decoder
 }
 
-// meet returns once all generators are there. The meeting ends with ctx.
+// meet returns once all generators are there. The rendezvous ends with ctx.
 func meet(ctx context.Context, cfg Config) (*rendezvous, error) {
 	m := &rendezvous{hosting: cfg.Generator == 0}
 	arriving, stop := context.WithTimeout(ctx, stallTimeout)

@@ -49,7 +49,7 @@ func (b *backlog) answerAll() {
 	b.waiting = nil
 }
 
-// turnsAway reports whether the door itself refuses a start.
+// turnsAway reports whether the load shedder itself refuses a start.
 func (b *backlog) turnsAway(from source) (turned bool) {
 	req := &api.Request{Tenant: from.tenant, Op: &api.Request_Start{Start: &api.Start{ProcessId: from.process}}}
 	b.loadShedder.Submit(api.WithCaller(context.Background(), api.Caller{Name: from.caller}), req, func(r *api.Response) { turned = r == crowded })

@@ -103,7 +103,7 @@ func (c *violationList) judgeThrows(household *record.Instance, chores []*record
 	noted := len(eventsOf(household, "ESCALATION_CAUGHT"))
 	lost := len(eventsOf(household, "ERROR_CAUGHT"))
 	c.unless(returned <= noted && noted <= escalated, "%d caught %d escalations, of %d thrown and %d returned", household.Key, noted, escalated, returned)
-	// One that was neither caught nor returned was overtaken by the end of its patience, or by a cancellation.
+	// One that was neither caught nor returned was overtaken by the end of its time limit, or by a cancellation.
 	preempting := slices.ContainsFunc(household.Events, func(e record.Event) bool { return e.Element == "late" && e.Type == "ELEMENT_COMPLETED" })
 	overtaken := preempting || len(eventsOf(household, record.InstanceTerminated)) > 0
 	c.unless(lost == min(failed, 1) || overtaken && lost == 0, "%d caught %d errors, of %d that did not return", household.Key, lost, failed)

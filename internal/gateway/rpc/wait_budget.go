@@ -12,7 +12,7 @@ const (
 	restFactor             = 20
 )
 
-// A patience belongs to the reader of one connection.
+// A waitBudget belongs to the reader of one connection.
 type waitBudget struct{ restsUntil time.Time }
 
 type waitBudgetKey struct{}

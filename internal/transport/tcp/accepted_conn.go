@@ -10,15 +10,15 @@ import (
 )
 
 // handshakeAllowance bounds what the far end may send until it has shown that it is a node. crypto/tls would
-// buffer and parse 256 KiB of certificates for each stranger. This has room for a long chain with hundreds of names.
+// buffer and parse 256 KiB of certificates for each unauthenticated peer. This has room for a long chain with hundreds of names.
 const handshakeAllowance = 32 << 10
 
 var errLongHandshake = errors.New("the handshake is too long")
 
-// newTurns returns the semaphore that keeps a room's handshakes to half of the processors.
+// newTurns returns the semaphore that keeps a pool's handshakes to half of the processors.
 func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
-// A newcomer is an accepted connection. It lies below TLS, and bounds the memory and the time of its handshake.
+// An acceptedConn lies below TLS, and bounds the memory and the time of its handshake.
 //
 // Anybody can send certificates that take many milliseconds to refuse. A thousand such handshakes at once would
 // leave the node's loops a thousandth of the processors. So a handshake works only while it has a turn. It takes

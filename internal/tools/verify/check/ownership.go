@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-// A tenure is the time in which a shard, or a group of the catalog, may have been in
+// An ownershipInterval is the time in which a shard, or a group of the catalog, may have been in
 // charge: from before the last layout that lacked it to the first that lacked it again.
 // Around a hand-over two overlap, and a deadline then holds only if both had a majority.
 type ownershipInterval struct {

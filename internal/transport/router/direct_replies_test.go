@@ -11,7 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-func TestAShortcutAnswersOnlyAYoungAttempt(t *testing.T) {
+func TestADirectReplyAnswersOnlyAYoungAttempt(t *testing.T) {
 	const byDirectReply, byLeader = 1, 2
 	for age, want := range map[time.Duration]uint64{DirectReplyLife: byDirectReply, DirectReplyLife + tick: byLeader} {
 		r := newRig(t)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMostRequestsThatWaitForASecondShardTakeAShortcut(t *testing.T) {
+func TestMostRequestsThatWaitForASecondShardTakeADirectReply(t *testing.T) {
 	t.Parallel()
 	const payees = 200
 	p := reliablePlan(1, 12)

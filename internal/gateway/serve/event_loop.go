@@ -12,18 +12,18 @@ import (
 )
 
 const (
-	// eventLoopBatch is how many requests a hall reads before others get the thread, which is after about a millisecond.
+	// eventLoopBatch is how many requests an event loop reads before others get the thread, which is after about a millisecond.
 	eventLoopBatch = 128
-	// lingerFrom is how many requests must be awaited for a hall to linger. With fewer, it would add to their time and save little.
+	// lingerFrom is how many requests must be awaited for an event loop to linger. With fewer, it would add to their time and save little.
 	lingerFrom = 32
 )
 
-// A hall serves many HTTP connections with two goroutines, of which one reads requests and the other writes answers.
+// An eventLoop serves many HTTP connections with two goroutines, of which one reads requests and the other writes answers.
 //
 // The problem: with a goroutine of its own, a connection costs two wake-ups and a read that finds nothing for each request.
 // Each collection scans its stack and shrinks it, and the next request grows it again (journal/2027-01-08-halls.md).
 //
-// The invariant: nothing in a hall waits for a client, or for anything else.
+// The invariant: nothing in an event loop waits for a client, or for anything else.
 //
 // A connection joins after a small request whose handler has called Later, and its goroutine ends. As soon as anything might
 // wait, it leaves, and a new goroutine goes on from that very point. So does one that has been silent for a while, and all
@@ -35,7 +35,7 @@ type eventLoop struct {
 
 	// mu is held by whoever works on a member.
 	mu sync.Mutex
-	// members has each connection at its seat, and vacant lists the seats that are nil.
+	// members has each connection at its poll slot, and vacant lists the poll slots that are nil.
 	members []*httpConn
 	vacant  []int32
 	// awaited counts the members that wait for an answer.
@@ -49,12 +49,12 @@ type eventLoop struct {
 	wake chan struct{}
 }
 
-// A seat is what a hall knows of a member.
+// A pollSlot is what an event loop knows of a member.
 type pollSlot struct {
 	number int32
 	// spoke says that it has had a request answered since the last sweep.
 	spoke, awaited bool
-	// heard says that it is about to be read. A poller may name a seat twice, while a child process holds an earlier member's socket.
+	// heard says that it is about to be read. A poller may name a poll slot twice, while a child process holds an earlier member's socket.
 	heard bool
 	// unwatched says that the poller no longer reports it, so that it must leave after its answer.
 	unwatched bool
@@ -197,7 +197,7 @@ func (h *eventLoop) ready(c *httpConn) {
 	}
 }
 
-// write lasts until the hall is closed and empty.
+// write lasts until the event loop is closed and empty.
 func (h *eventLoop) write() {
 	var ready []*httpConn
 	for done := false; !done; {
@@ -237,7 +237,7 @@ func (h *eventLoop) conclude(c *httpConn) {
 	}
 }
 
-// sweep dismisses the members that have been silent since the last time, or all that can leave if the hall is closing.
+// sweep dismisses the members that have been silent since the last time, or all that can leave if the event loop is closing.
 func (h *eventLoop) sweep(closing bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

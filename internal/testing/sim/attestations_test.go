@@ -61,7 +61,7 @@ func TestATrustedStateDirLetsTwoSoundReplicasGoOn(t *testing.T) {
 	}
 }
 
-func TestATrustedStateDirVouchesForNoOlderOrEmptyDisk(t *testing.T) {
+func TestATrustedStateDirAttestsNoOlderOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for _, s := range []lostWrites{{stop: record.Reboot, disk: record.Rollback}, {stop: record.Reboot, disk: record.Wipe}} {
 		eachSeed(t, s.String(), func(t *testing.T, seed uint64) {
