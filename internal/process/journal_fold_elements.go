@@ -354,7 +354,7 @@ func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 	}
 	t.listeners = listenerProgress{stage: stageAfter[e.kind]}
 	if t.listeners.stage.changesTask() && e.destination.postpones() {
-		inst.applyPostponement(t, e.destination, nil) // The variables of a completion are held already.
+		inst.applyPostponement(t, e.destination, nil) // The variables of a completion are pending already.
 	}
 }
 
@@ -376,7 +376,7 @@ func (inst *Instance) applyQueuedDecision(t *token, e *event, now int64) {
 	inst.openWait(t, TurnWait, e, now)
 }
 
-// applyOwnValues has the path of an event subprocess see some values in place of the outer variables; see overtaken.go.
+// applyOwnValues has the path of an event subprocess see some values in place of the outer variables; see element_listener.go.
 func (inst *Instance) applyOwnValues(scope *token, doc []byte) {
 	if len(doc) == 0 {
 		return

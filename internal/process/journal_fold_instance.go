@@ -70,7 +70,7 @@ func (e *event) changesNothing() bool {
 	return e.kind == pathDeferred
 }
 
-// applyResumedPath folds the beginning of a path. The last one begins at the holder itself, or at its start event.
+// applyResumedPath folds the beginning of a path. The last one begins at the placeholder itself, or at its start event.
 func (inst *Instance) applyResumedPath(t *token, e *event) {
 	inst.endResuming(t)
 	inst.endResuming(t.parent)

@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// This file is frozen. It folds what only cluster version 1 wrote, and drain_v1.go finishes what that left undone.
+// This file is frozen. It folds what only cluster version 1 wrote, and run_upgrade.go finishes what that left undone.
 // The journals in testdata/version1.jsonl.gz hold both to that.
 
 // A backlog has the inputs that version 1 took while a run was unfinished. Such an input ended its wait at once,

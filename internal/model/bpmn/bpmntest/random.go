@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// Random describes a family of random models. They use the variables a to d, the job
+// Random describes a set of random models. They use the variables a to d, the job
 // type j, the messages and signals x, y and z, the correlation key k and the codes E and F.
 type Random struct {
 	// Shape decides the activities, gateways and flows, and Trim the events and listeners around
