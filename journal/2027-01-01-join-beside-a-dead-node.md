@@ -29,7 +29,7 @@ it takes its share again, and the cost is some more moves.
 
 ## Readiness
 
-Three routine events are excused; `replica/readiness.go` has the rules. A plain delay before any trouble is reported was rejected on paper, since it
+Three routine events are excused; `replica/replica.go` has the rules. A plain delay before any trouble is reported was rejected on paper, since it
 would also hide a disk that has just come into doubt.
 
 A new group that waits for its members is ignored only if the node heard of the move after it had come to trust its copy of the catalog. Otherwise the node

@@ -137,7 +137,7 @@ Paths are under `internal/`.
 | Part | Files |
 |---|---|
 | The arbiter, a replica's consultation of it, and the count of answers, as pure state machines | `raft/recovery/arbiter.go`, `consultation.go`, `tally.go` |
-| The gate before Raft, the arbiter's record in the node's log, and their messages | `raft/replica/gate.go`, `arbiters.go`, `arbitration.go` |
+| The gate before Raft, the arbiter's record in the node's log, and their messages | `raft/replica/arbiter.go`, `arbiters.go`, `arbitration.go` |
 | Placement, and moves that change an arbiter. A drain waits for those. | `cluster/catalog/arbiters.go` |
 | `--arbiter also` and `--arbiter only`, and the arbiters in `/api/v1/cluster` | `node/node.go`, `gateway/rest/cluster.go` |
 | Liveness with arbiters, for the simulation and `verify` | `tools/verify/check/liveness.go` |

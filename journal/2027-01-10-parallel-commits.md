@@ -140,7 +140,7 @@ But the main job gives its publications ids, as any careful client does. So the 
 
 | Part | Files |
 |---|---|
-| Sending at admission, and the two halves | `shardhost/shortcuts.go` and `outbox_sender.go`; a hook in `raft/replica/proposals.go` |
+| Sending at admission, and the two halves | `shardhost/shortcuts.go` and `outbox_sender.go`; a hook in `raft/replica/leader.go` |
 | Joining the halves, and never refusing after an early offer | `transport/router/router.go`, `answers.go` and `shortcuts.go` |
 | Replies that wait for a grant | `shard/outbox/hold.go` and `shardhost/held_replies.go` |
 | The mailbox | `shard/messages/mailbox.go`, `subscription.go`, `offer.go` and `buffer.go` |

@@ -6,7 +6,7 @@
 
 **Fix.** The batch is divided, so that Raft hears of exactly the entries that have been applied.
 
-**Test.** `TestRaftIsToldOfEachAppliedEntryOnceEvenInTheMiddleOfABatch` in `internal/raft/replica/writeset_backlog_test.go` fails without the fix. The run that crashed passes with it, and no longer releases the log ahead of Raft.
+**Test.** `TestRaftIsToldOfEachAppliedEntryOnceEvenInTheMiddleOfABatch` in `internal/raft/replica/writeset_test.go` fails without the fix. The run that crashed passes with it, and no longer releases the log ahead of Raft.
 
 **Cost.** None.
 

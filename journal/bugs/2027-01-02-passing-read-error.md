@@ -4,7 +4,7 @@
 
 **Cause.** One input/output error counted as damage, a discarded store was never looked at again, and the next discard deleted it. A log that could not be read at start-up was treated alike.
 
-**Fix.** Such a store is kept as `ID.unreadable`. While the replica lacks its rows it verifies that store from time to time, and puts it back once it is sound (`raft/replica/salvage.go`). An empty store never displaces a discarded one.
+**Fix.** Such a store is kept as `ID.unreadable`. While the replica lacks its rows it verifies that store from time to time, and puts it back once it is sound (`raft/replica/scrub.go`). An empty store never displaces a discarded one.
 A node that is the whole cluster refuses to start on an unreadable log, and any other node keeps that log in a folder of its own.
 
 **Test.** `TestAReadErrorThatPassesLosesNoStore` in `internal/testing/sim/read_errors_test.go` strikes one node and all three, and fails without the fix. See also `TestAnEmptyStoreDoesNotDisplaceADiscardedOne` and `TestTheOnlyCopyOfALogOutlastsAReadError`.

@@ -4,7 +4,7 @@
 
 **Cause.** An election is excused for 2 s after a replica was last seen healthy, but only a tick could see that, and a probe could not.
 
-**Fix.** A probe that finds the replica healthy begins those 2 s too (`internal/raft/replica/readiness.go`).
+**Fix.** A probe that finds the replica healthy begins those 2 s too (`internal/raft/replica/replica.go`).
 
 **Test.** `TestANodeThatHasJustBecomeReadyStaysReadyThroughAnElection` in `internal/testing/sim/failover_test.go` fails without the fix, and so does the seed.
 

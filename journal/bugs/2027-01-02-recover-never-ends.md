@@ -4,7 +4,7 @@
 
 **Cause.** A group that begins from a parent or a backup cannot be rebuilt from its log, so a replica without a store may not lead. That state was not reported as a wait, and `recover` did not know it.
 
-**Fix.** Such a replica asks its peers for their stores, and reports a wait if none at hand has one. Accepting the loss installs an empty store, and the command says that all of the shard is at stake. The catalog then refills itself from its leader's cache. See `internal/raft/replica/total_loss.go`.
+**Fix.** Such a replica asks its peers for their stores, and reports a wait if none at hand has one. Accepting the loss installs an empty store, and the command says that all of the shard is at stake. The catalog then refills itself from its leader's cache. See `internal/raft/replica/recovery.go`.
 
 **Test.** `TestAnOperatorCanReviveGroupsThatHaveMovedAndLostEveryCopy` in `internal/testing/sim/recover_test.go` fails without the fix. In the original reproduction the shards serve again.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The catalog [gets lost changes back](2027-01-02-recover-forks-catalog.md) only from the nodes in reach. It then gives their versions to other changes, and a node cannot follow two histories.
 
-**Fix.** A replica of the catalog accepts a loss only after every member has answered a fresh question with the same version as its own (`cluster/catalog/canvass.go`). The exceptions are the nodes of its own group, which the command has always given up, those that `--gone` names, and those that were declared dead and hold nothing. The command lists the shards that lose a quorum or every copy with the absent nodes. Merging two histories was rejected, since shards may have moved by a lost change.
+**Fix.** A replica of the catalog accepts a loss only after every member has answered a fresh question with the same version as its own (`cluster/catalog/version_poll.go`). The exceptions are the nodes of its own group, which the command has always given up, those that `--gone` names, and those that were declared dead and hold nothing. The command lists the shards that lose a quorum or every copy with the absent nodes. Merging two histories was rejected, since shards may have moved by a lost change.
 
 **Test.** `TestRecoveringTheCatalogCostsNoOtherShardItsDisks` in `internal/testing/sim/recover_test.go` fails without the fix. `TestRecoverGivesUpOnlyTheNodesThatAreNamedAsGone` in `e2e/crash_test.go` covers the command.
 

@@ -8,7 +8,7 @@
 causes no wait. A log that falls short of its receipt has lost data, and its replicas recover as after a wipe.
 
 **Test.** `TestATrustedLogWithADamagedEndLosesNothing` in `internal/testing/sim/disks_test.go` fails without the fix, with the flag set from the start and with the flag set after the reboot.
-`internal/raft/wal/receipt_test.go` cuts the power at each step of a write, and removes the end of the log in five ways.
+`internal/raft/wal/commit_record_test.go` cuts the power at each step of a write, and removes the end of the log in five ways.
 
 **Cost.** Each batch takes two fsyncs, one after the other.
 

@@ -9,7 +9,7 @@ has lost data, and its replicas recover as after a wipe. A torn batch never has 
 
 Two copies of a batch's trailer would not do, because a disk may store both and not what lies between them. Nor would an empty batch after the last: one bad sector, or a file that is cut short, takes both.
 
-**Test.** `TestTwoLogsWithDamagedEndsMakeTheShardWait` in `internal/testing/sim/damaged_ends_test.go` answers 404 at every seed if the receipt is not synced. `internal/raft/wal/receipt_test.go` removes the end of a log in five ways.
+**Test.** `TestTwoLogsWithDamagedEndsMakeTheShardWait` in `internal/testing/sim/damaged_ends_test.go` answers 404 at every seed if the receipt is not synced. `internal/raft/wal/commit_record_test.go` removes the end of a log in five ways.
 `TestLogFollowsModelThroughFaults` shows that no loss of power passes for damage.
 
 **Cost.** Each batch takes [a second fsync](2027-01-02-damage-before-receipt.md). A damaged end now counts as a lost disk after a reboot too. So if another replica has rebooted with it, the shard [waits](2027-01-02-two-bad-disks-forget.md) where it used to go on.

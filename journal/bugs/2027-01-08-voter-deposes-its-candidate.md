@@ -7,4 +7,4 @@
 **Fix.** After granting its vote, it waits for a round trip to the candidate as well. On a quick network that is no tick at all.
 A first fix waited whenever a vote was asked for. That also delayed the second attempt after a split vote, and made timers 15.9 s late over a link of 1.3 s.
 
-**Test.** That one, unchanged, and the case "has voted for one that is far away" in `internal/raft/leadership/seat_test.go`.
+**Test.** That one, unchanged, and the case "has voted for one that is far away" in `internal/raft/leadership/elector_test.go`.

@@ -6,7 +6,7 @@
 
 **Cause.** Every change of leader ended the shard's leases.
 
-**Fix.** A former leader sends its leases to the leader of the next term, which keeps the calls for jobs back until then (`raft/replica/leases.go`). What the log has said of a job meanwhile takes precedence.
+**Fix.** A former leader sends its leases to the leader of the next term, which keeps the calls for jobs back until then (`raft/replica/election.go`). What the log has said of a job meanwhile takes precedence.
 A first version did that only when the lead was passed on. It failed the test, whose change of leader turned out to be an election. Leaders change as often as before.
 
 **Cost.** A new leader hands out no jobs until the leases have come, the former leader is suspect, or 0.5 s have passed. Only the 32,768 leases that last longest are passed on, so the guarantee is unchanged.

@@ -6,7 +6,7 @@
 
 **Cause.** Each group asked for 1 MiB at once, and asked again after a second. The sender sent each copy. Heartbeats queued behind those, so the follower forgot its leader, and for that reason dropped all that it had fetched.
 
-**Fix.** The transfers from one source share a window, which shrinks when answers take 0.1 s longer than the quickest (`raft/replica/transfer_pace.go`). Chunks travel in pieces of that size. A piece is sent again only once the mesh shows that it is no longer on its way.
+**Fix.** The transfers from one source share a window, which shrinks when answers take 0.1 s longer than the quickest (`raft/replica/snapshot.go`). Chunks travel in pieces of that size. A piece is sent again only once the mesh shows that it is no longer on its way.
 A replica that knows of no leader keeps what it has, and a sender says so if it has forgotten a transfer. The entries that an observer fetches during a move follow the same rules.
 
 **Test.** `TestSnapshotsCrossANarrowLinkOnce` in `internal/testing/sim` has a wiped node and a new one behind 1 MiB/s. Without the fix neither finishes.

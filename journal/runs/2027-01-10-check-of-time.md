@@ -37,7 +37,7 @@ The proof that intervals meet holds by reading. It says nothing about their widt
 | `TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog` | It is weaker, as the promise is: after a reboot of every machine, shards now wait for the catalog. `TestARebootedSiteWaitsForTheTimeAndGetsItFromAnyNode` covers the wait. |
 | `eachWayToWait` | It is weaker. Choosing the site hid that timers are late on a shard whose clocks differ, which now has an entry and a test. |
 | `TestALoneNodeThatBootedWithItsClockAhead` | Its four more minutes follow from the slow time, and belong to a known issue. |
-| The tests of `mesh/clock_test.go` and `replica/queues_test.go` | Only names and arguments changed. |
+| The tests of `mesh/clock_test.go` and `replica/leader_test.go` | Only names and arguments changed. |
 
 Two scripts failed by chance, and both were wrong themselves. They now pass for all the seeds below.
 

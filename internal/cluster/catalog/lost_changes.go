@@ -25,7 +25,7 @@ import (
 // The steps:
 //
 //  1. A replica accepts the loss only once all members have said that they have the same changes, apart
-//     from those that the operator gives up (canvass.go). Gossip does not need the catalog's group for that.
+//     from those that the operator gives up (version_poll.go). Gossip does not need the catalog's group for that.
 //  2. Each term begins with the version of the leader's cache. The group makes no change of its own
 //     until it has reached that version.
 //  3. The leader logs the missing changes again, from its cache. So nothing is lost after all.

@@ -22,7 +22,7 @@ type Disks struct {
 	// BootID differs after each reboot of the machine. It is empty if the system has none.
 	BootID     string
 	TrustDisks bool
-	// StateDir, if set, outlives both Dir and a reboot, and is shared with the machine's other nodes; see lasting_note.go.
+	// StateDir, if set, outlives both Dir and a reboot, and is shared with the machine's other nodes; see external_note.go.
 	// ListFolder then lists the data folder of one of those.
 	StateFS    vfs.FS
 	StateDir   string

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/errors/oserror"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/millrace-io/millrace/internal/raft/handoff"
+	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -205,7 +209,7 @@ func (r *Replica) recover(cause error) {
 	r.rebuild(cause)
 }
 
-// rebuild reopens the replica on an empty store. The old one is kept aside; see salvage.go.
+// rebuild reopens the replica on an empty store. The old one is kept aside; see scrub.go.
 func (r *Replica) rebuild(cause error) {
 	r.logger.Error("this replica's store is damaged; rebuilding it", "error", cause)
 	r.open(func() error { return store.Discard(r.dir, r.host.Store, cause) })
@@ -228,4 +232,53 @@ func (r *Replica) install(rows *store.Import) {
 		}
 		return nil
 	})
+}
+
+// A flag is an empty file beside a replica's store. It tells the next start what the
+// replica was in the middle of, which the store and the log alone do not show.
+type flag string
+
+const (
+	// flagInstalling is set while a snapshot has put the store ahead of the log, which
+	// would look like a log that has lost its end.
+	flagInstalling flag = ".installing"
+)
+
+func (a *applier) flagged(f flag) bool {
+	_, err := a.host.Store.FS.Stat(a.replica.dir + string(f))
+	return !oserror.IsNotExist(err)
+}
+
+// setFlagAsync sets or clears a flag, and then calls next on the control loop.
+func (a *applier) setFlagAsync(f flag, set bool, next func()) {
+	a.Post(func() {
+		if err := a.setFlag(f, set); err != nil {
+			a.replica.logger.Error("cannot record the replica's state; trying again", "error", err)
+			a.After(retryDiskAfter, func() { a.setFlagAsync(f, set, next) })
+			return
+		}
+		a.postToControl(func(*Replica) { next() })
+	})
+}
+
+func (a *applier) setFlag(f flag, set bool) error {
+	fs := a.host.Store.FS
+	path := a.replica.dir + string(f)
+	var err error
+	if set {
+		var file vfs.File
+		file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = file.Close()
+		}
+	} else {
+		err = fs.Remove(path)
+		if oserror.IsNotExist(err) {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return folder.Sync(fs, fs.PathDir(path))
 }

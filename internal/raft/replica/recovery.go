@@ -582,3 +582,130 @@ func (r *Replica) openWait() Wait {
 	}
 	return r.wait()
 }
+
+// A group's only replica has no peer to ask about its disk. So before it decides, it looks for signs that the disk is from
+// before the group moved on to more nodes. Any of those then has a later catalog, which ends the group here too.
+// The control loop has those signs, and the replica decides only at the moment when it gets an answer that shows none.
+
+// An aloneCheck is the state of that question.
+type aloneCheck struct {
+	asking bool
+	// signs are the latest answer.
+	signs signsOfGrowth
+}
+
+type signsOfGrowth struct {
+	// mayHaveEnded says that the replica may be empty because its group has ended, by a change that the node's cache of the catalog has lost.
+	mayHaveEnded bool
+	// outgrown says that the disk is known to be from before its cluster grew.
+	outgrown bool
+	// absentees names the nodes without whose word the replica must not take its cluster for one of a single node.
+	absentees string
+	// awaited has the nodes that have been asked for a later catalog.
+	awaited []uint64
+	// none says that the replica may decide.
+	none bool
+}
+
+func (r *Replica) mustCheckAlone() bool { return len(r.Replicas) == 1 && !r.recovery.MayRun() }
+
+// signsOfGrowth returns those that keep the replica waiting.
+func (r *Replica) signsOfGrowth() signsOfGrowth {
+	if !r.mustCheckAlone() {
+		return signsOfGrowth{}
+	}
+	return r.alone.signs
+}
+
+func (r *Replica) checkAlone() {
+	if r.alone.asking {
+		return
+	}
+	r.alone.asking = true
+	generation := r.lifecycle.generation
+	disk := r.recovery.Durable().Disk
+	askControl(r.host, func() signsOfGrowth { return r.host.hosts.Control().lookForGrowth(disk) }, func(signs signsOfGrowth) {
+		r.alone = aloneCheck{signs: signs}
+		if signs.none && r.lifecycle.accepts(generation) && r.mustCheckAlone() && r.recovery.Durable().Disk == disk {
+			r.decideRecovery()
+		}
+	})
+}
+
+// lookForGrowth is for the host of the control loop.
+func (h *Host) lookForGrowth(disk recovery.Disk) (s signsOfGrowth) {
+	s.mayHaveEnded = h.mayHaveEnded(disk)
+	s.outgrown = h.Outgrown()
+	if disk == recovery.Founded {
+		s.absentees = h.CallRoll()
+	}
+	if !s.mayHaveEnded && !s.outgrown && s.absentees == "" {
+		var mustWait bool
+		s.awaited, mustWait = h.PollMembers()
+		s.none = !mustWait
+	}
+	return s
+}
+
+func (h *Host) mayHaveEnded(disk recovery.Disk) bool {
+	return disk < recovery.Founded && h.CatalogCutShort()
+}
+
+// MayHaveEnded reports whether a group that the node held alone may have ended, by a change that its cache has lost.
+// It is for the catalog's group.
+func (h *Host) MayHaveEnded(id uint64) bool {
+	r := h.byID[id]
+	return r != nil && len(r.Replicas) == 1 && h.mayHaveEnded(r.recovery.Durable().Disk)
+}
+
+// A group that began from a parent or a backup cannot be rebuilt from its log. If none of the replicas at hand has a
+// store, none may lead, and the group waits for one that has. An operator can have it begin again with no rows.
+
+// emptyPosition is where the log of such a group begins. It is the same on each replica that is told so.
+var emptyPosition = store.Position{Index: 1, Term: 1}
+
+// seeksRows reports whether only a peer can give the replica its first state, and no leader is doing so.
+func (r *Replica) seeksRows() bool {
+	fromOwnNode := r.Origin.Pending || r.Origin.OpenPart != nil || r.birth.Forking()
+	return r.uninitialized() && !fromOwnNode && r.recovery.MayRun() && (r.node == nil || r.node.leader == 0) && !r.fetcher.active()
+}
+
+// askWhoHasRows keeps the peers' answers fresh.
+func (r *Replica) askWhoHasRows() {
+	if r.seeksRows() {
+		for _, peer := range r.others() {
+			r.host.Mesh.Send(peer, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID})
+		}
+	}
+}
+
+// noteRows records whether a peer has said that it has a store.
+func (r *Replica) noteRows(peer uint64, has bool) {
+	r.peersWithoutRows = slices.DeleteFunc(r.peersWithoutRows, func(id uint64) bool { return id == peer })
+	if !has {
+		r.peersWithoutRows = append(r.peersWithoutRows, peer)
+	}
+}
+
+// nobodyHasRows reports whether the replica seeks its first state, and every peer that is in touch lacks that too.
+func (r *Replica) nobodyHasRows() bool {
+	return r.seeksRows() && !slices.ContainsFunc(r.others(), func(peer uint64) bool {
+		return !r.host.Mesh.Suspect(peer) && !slices.Contains(r.peersWithoutRows, peer)
+	})
+}
+
+// beginEmpty installs a store without rows. If that fails the replica still waits, and the operator repeats the order.
+func (r *Replica) beginEmpty() {
+	r.logger.Warn("an operator accepted the loss of all of this group's rows")
+	a := r.applier
+	r.open(func() error {
+		err := a.setFlag(flagInstalling, true)
+		if err == nil {
+			err = store.InstallEmpty(r.dir, r.host.Store, emptyPosition)
+		}
+		if err != nil {
+			r.logger.Error("cannot make an empty store", "error", err)
+		}
+		return nil
+	})
+}

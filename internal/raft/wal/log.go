@@ -5,7 +5,7 @@
 //  2. Lane.Submit queues everything that one loop's groups have staged, as a Part.
 //  3. Log.Take gathers the queued parts into a Batch. Batch.Write makes it durable, and updates the high-water mark (see mark.go).
 //  4. Lane.Finish makes a part visible to its groups' readers.
-//  5. Log.WriteCommitRecords records that batches have been durable (see receipt.go and lasting.go). The next
+//  5. Log.WriteCommitRecords records that batches have been durable (see commit_record.go and external_record.go). The next
 //     batch need not wait for that.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. A Lane and its groups belong to one goroutine,
@@ -52,7 +52,7 @@ type Options struct {
 	// should not be restored together with Dir either.
 	ExternalFS   vfs.FS
 	ExternalPath string
-	// ExternalAttests declares that the lasting receipts are never set back; see voucher.go.
+	// ExternalAttests declares that the lasting receipts are never set back; see attestation.go.
 	ExternalAttests bool
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.

@@ -24,7 +24,7 @@ import (
 //     cannot share the batch's own fsync, or else a torn batch could have a receipt.
 //  2. Open compares the receipt with the end of the log.
 //
-// A receipt is copied together with its log, and so says nothing about older copies. For those, see lasting.go.
+// A receipt is copied together with its log, and so says nothing about older copies. For those, see external_record.go.
 
 // The receipt's file has the following layout, and perhaps zeros after it. It fits into one sector, so a loss of power does not tear it.
 //

@@ -19,7 +19,7 @@ import (
 //  1. After a batch with new entries is durable, and before it counts towards a majority, the file is overwritten and synced.
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
-// The file only ever speaks against a log, because it may have been restored too; for the exception, see voucher.go. So one
+// The file only ever speaks against a log, because it may have been restored too; for the exception, see attestation.go. So one
 // that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
 
