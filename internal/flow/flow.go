@@ -16,7 +16,7 @@
 //     publications of one message name.
 //  3. The classes share the window by weighted fair queueing, and the flows of a class share its part equally. So a flow that
 //     asks for little is served at once, however long the other queues are, and many processes' starts count for no more than one's.
-//  4. A start is charged for all the work that its process has been seen, or is foreseen, to cause for each start.
+//  4. A start is charged for all the work that its process has been seen, or is predicted, to cause for each start.
 //     Each process may take on work at the same rate, the level. The level falls while requests are
 //     delayed, and rises otherwise. So the heaviest processes are refused first, and alone. While requests to
 //     running instances are behind, all starts together are held to a small share. Timer cycles, whose work never ends, have a budget of their own.
@@ -124,19 +124,19 @@ type Usage struct {
 	Periods     time.Duration
 	// TimersAdded is the timers that were set, less those that fired or were cancelled.
 	TimersAdded int
-	// Predicted is what rehearsals say that the steps after the timers that were set will take.
+	// Predicted is what dry runs say that the steps after the timers that were set will take.
 	Predicted Work
-	// Unpredicted says that many timers have been set which still await their rehearsal.
+	// Unpredicted says that many timers have been set which still await their dry run.
 	Unpredicted bool
 	// PredictedCycles is the share of the leader's time that they say all the process's cycles take, or zero.
 	PredictedCycles float64
-	// DryRunWork is what those rehearsals took. It is no part of Work, but shows how fast the machine does such steps.
+	// DryRunWork is what those dry runs took. It is no part of Work, but shows how fast the machine does such steps.
 	DryRunWork Work
 	// CycleLag is the furthest that a cycle was still behind after it had fired.
 	CycleLag time.Duration
 	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.
 	Throttled bool
-	// OwesCalls says that another shard was too busy for a call from the family of an instance.
+	// OwesCalls says that another shard was too busy for a call from the call tree of an instance.
 	OwesCalls bool
 	// Pause is the longest that an instance waited for its next step, after it had used up the budget of one.
 	Pause time.Duration

@@ -34,7 +34,7 @@ func (l *slowLoop) round(wait time.Duration) {
 	l.queued = nil
 }
 
-func TestOnlyALastingWaitStrainsANode(t *testing.T) {
+func TestOnlyASustainedWaitStrainsANode(t *testing.T) {
 	l := newSlowLoop()
 	l.round(0)
 	l.round(5 * time.Second)

@@ -7,7 +7,7 @@ import "time"
 type predictedSteps struct {
 	// surplus is how far the shard will be behind with them, if the timers fire at the pace at which they were set.
 	surplus float64
-	// small is the account.foreseen up to which a process has no real part in that.
+	// small is the account.predicted up to which a process has no real part in that.
 	small float64
 }
 
@@ -16,7 +16,7 @@ func (f *predictedSteps) refuse(c *account, speed float64, now time.Duration) bo
 }
 
 func (f *predictedSteps) tick(accounts []*account, speed float64) {
-	// Running instances can set any number of timers. Those close the door for no longer than a few seconds.
+	// Running instances can set any number of timers. Those get starts refused for no longer than a few seconds.
 	f.surplus = max(0, min(f.surplus, 3*maxPredictedTicks*speed)-maxLevel*speed)
 	var total, shares float64
 	for _, c := range accounts {

@@ -11,7 +11,7 @@ One fsync cannot do. A batch that is damaged before anything later has reached t
 or a shard needs an operator whenever two replicas lose power in the middle of one. The contract puts speed last.
 
 **Test.** `TestTwoLogsWithDamagedEndsMakeTheShardWait` in `internal/testing/sim/damaged_ends_test.go` now cuts the power straight after the acknowledgement, and fails without the fix. So does `TestAReceiptIsDurableAsSoonAsItsBatchIs` in
-`internal/raft/wal/commit_record_test.go`, which also removes the receipt. `TestALossOfPowerLeavesNoDoubtAboutALog` cuts the power at each step of 120 batches, including those that open and delete segments.
+`internal/raft/wal/commit_record_test.go`, which also removes the receipt. `TestALossOfPowerDoesNotLookLikeARollback` cuts the power at each step of 120 batches, including those that open and delete segments.
 
 **Cost.** Every commit takes one more fsync, and a slow disk counts as twice as slow. That exposed [a weakness of the router](2027-01-02-flapping-link-discards-replies.md), which is mended. The median time to write a batch of 4 kB rose from 0.51 to 0.80 ms on a solid-state disk. A receipt that is damaged while its machine is off
 counts as a bad disk, so a cluster of one then waits for `millrace recover`. The receipt's format changes.

@@ -96,7 +96,7 @@ func TestAWipedFounderFindsItsClusterAgain(t *testing.T) {
 func TestANodeOfAnotherClusterIsNotAdmitted(t *testing.T) {
 	l := newBootstrapNetwork(t)
 	l.boot(1, nil, "a")
-	l.nodes["a"].Receive(greeting(wire.Greeting_HELLO, "stranger", &wire.Gossip{Version: 1, Cluster: l.cluster("a") + 1}))
+	l.nodes["a"].Receive(greeting(wire.Greeting_HELLO, "unknown", &wire.Gossip{Version: 1, Cluster: l.cluster("a") + 1}))
 	require.Empty(t, l.admitted)
 }
 
@@ -105,7 +105,7 @@ func TestOnlyALoneFounderStopsForAnotherClustersInvitation(t *testing.T) {
 	l.boot(1, nil, "alone")
 	l.boot(2, []string{"a"}, "a", "b")
 	for _, address := range []string{"alone", "a", "b"} {
-		l.nodes[address].Receive(greeting(wire.Greeting_WELCOME, "stranger", &wire.Gossip{Cluster: l.cluster(address) + 1}))
+		l.nodes[address].Receive(greeting(wire.Greeting_WELCOME, "unknown", &wire.Gossip{Cluster: l.cluster(address) + 1}))
 		require.Equal(t, address == "alone", l.nodes[address] == nil, address)
 	}
 }
@@ -115,13 +115,13 @@ func greeting(kind wire.Greeting_Kind, from string, gossip *wire.Gossip) []byte 
 	return append([]byte{GreetingFrame}, body...)
 }
 
-func TestABlankNodeDoesNotHoardStrangers(t *testing.T) {
+func TestABlankNodeDoesNotHoardUnknownNodes(t *testing.T) {
 	l := newBootstrapNetwork(t)
 	l.boot(2, []string{"a", "b"}, "a")
 	g := l.nodes["a"]
 	for i := range 10_000 {
-		g.Receive(greeting(wire.Greeting_HELLO, fmt.Sprint("stranger", i), nil))
-		g.Receive(greeting(wire.Greeting_BLANK, fmt.Sprint("stranger", i), nil))
+		g.Receive(greeting(wire.Greeting_HELLO, fmt.Sprint("unknown", i), nil))
+		g.Receive(greeting(wire.Greeting_BLANK, fmt.Sprint("unknown", i), nil))
 	}
 	require.Less(t, len(g.met)+len(g.answered), 2000)
 	l.Advance(2 * blankFor)

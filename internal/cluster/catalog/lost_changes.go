@@ -50,7 +50,7 @@ const lossFilePrefix = "lost-after-"
 
 // lossNews is what a node knows of the losses that operators have accepted in the catalog.
 type lossNews struct {
-	// after is the highest version of a canvass that the node has heard of, or zero. saved is the highest that is durable.
+	// after is the highest version in a versionPoll that the node has heard of, or zero. saved is the highest that is durable.
 	after, saved uint64
 	// changed, if set, is called when after rises.
 	changed func()

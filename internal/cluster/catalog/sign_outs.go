@@ -15,7 +15,7 @@ func signOutKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tableSignOut}, sequence)
 }
 
-// SignOutsQuery returns the body of a query for the sign-outs after a sequence number. The answer is in the receipt.
+// SignOutsQuery returns the body of a query for the sign-outs after a sequence number. The answer is in the reply's Ack.
 func SignOutsQuery(sequence uint64) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(nil, 0), sequence)
 }

@@ -19,7 +19,7 @@ import (
 // The steps:
 //
 //  1. The operator gives the order to the survivor's node, which has the catalog record it. If the group is the catalog's
-//     own, that node first canvasses the members as for any loss there, and then lets its replica run alone.
+//     own, that node first polls the members as for any loss there, and then lets its replica run alone.
 //  2. The replica opens again without peers, and so leads.
 //  3. The group is short of replicas, like that of a cluster of one that others have joined. So it is moved.
 //  4. The other replicas' disks never rejoin the cluster; see given_up.go.

@@ -142,7 +142,7 @@ func (g *Gossip) settleUnlessEnded(shard uint64) {
 	})
 }
 
-// handleNonce echoes the nonce of a node that is verifying its cache or canvassing, or records such an echo.
+// handleNonce echoes the nonce of a node that is verifying its cache or polling versions, or records such an echo.
 // Gossip without the echo does not count, since it may date from before the asker started.
 func (g *Gossip) handleNonce(from uint64, gossip *wire.Gossip) {
 	if gossip.Nonce != 0 {

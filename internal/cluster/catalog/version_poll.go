@@ -7,10 +7,10 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// versionPollTimeout is how long the members have to answer a canvass, and to exchange the changes that some of them lack.
+// versionPollTimeout is how long the members have to answer a version poll, and to exchange the changes that some of them lack.
 const versionPollTimeout = 2 * time.Second
 
-// A canvass finds out whether all members have the same changes as this node, and the news of the loss on disk; see
+// A versionPoll finds out whether all members have the same changes as this node, and the news of the loss on disk; see
 // lost_changes.go.
 type versionPoll struct {
 	nonce uint64

@@ -33,8 +33,8 @@ func TestANodeHearsOfWorkersHoweverManyTypesItsShardsOffer(t *testing.T) {
 func TestPollsForEverNewJobTypesLeaveABoundedNumberBehind(t *testing.T) {
 	l := new(looptest.Manual)
 	d := newLoneDispatcher(l)
-	d.Activate(t.Context(), &api.ActivateJobs{Type: "patient", RequestTimeout: time.Minute.Milliseconds()}, func(*api.Response) {
-		t.Error("the patient worker's poll has ended")
+	d.Activate(t.Context(), &api.ActivateJobs{Type: "waiting", RequestTimeout: time.Minute.Milliseconds()}, func(*api.Response) {
+		t.Error("the waiting worker's poll has ended")
 	})
 	for wave := range 8 {
 		for i := range maxPolls - 1 {
@@ -44,7 +44,7 @@ func TestPollsForEverNewJobTypesLeaveABoundedNumberBehind(t *testing.T) {
 		}
 		l.Advance(shortWait + tick)
 		require.LessOrEqual(t, len(d.types), maxTypes)
-		require.Len(t, d.types["patient"].polls, 1)
+		require.Len(t, d.types["waiting"].polls, 1)
 	}
 }
 

@@ -49,7 +49,7 @@ func (d *Disks) CatalogMarks(address string) []catalog.MarkFile {
 	return marks
 }
 
-// ExternalRecordsPath returns where the log in a member's folder keeps its lasting receipts, or "" if it needs none.
+// ExternalRecordsPath returns where the log in a member's folder keeps its external commit records, or "" if it needs none.
 func (d *Disks) ExternalRecordsPath(folder string) string {
 	if d.StateDir == "" || d.TrustDisks {
 		return ""

@@ -41,7 +41,7 @@ func (p *Past) readExternalNote(name string) (note externalNote) {
 	return note
 }
 
-// NoteGrowth updates the lasting note. It keeps the evidence of an older disk until allVerified reports that an
+// NoteGrowth updates the external note. It keeps the evidence of an older disk until allVerified reports that an
 // operator has let all the replicas go on with that.
 func (p *Past) NoteGrowth(allVerified func() bool) {
 	m := p.Catalog.Map()

@@ -32,7 +32,7 @@ type evidence struct {
 
 	// external is the latest note that the node has read or written in the state folder.
 	external externalNote
-	// membership is the note beside the marks, or nil. survivors are other members of the lasting note's cluster
+	// membership is the note beside the marks, or nil. survivors are other members of the external note's cluster
 	// whose data is still on this machine. Both are looked for only if the cache is empty.
 	membership *membershipNote
 	survivors  []string

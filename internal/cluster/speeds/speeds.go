@@ -1,4 +1,4 @@
-// Package speeds finds out which machines are lastingly slower or faster than the others.
+// Package speeds finds out which machines are persistently slower or faster than the others.
 //
 // One node, the first that holds the catalog, asks each node once in a round how busy and how fast it has been. While
 // some node is busy, all of them run a few short trials in each round. A trial is the same work everywhere, so a node's speed

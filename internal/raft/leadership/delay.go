@@ -58,7 +58,7 @@ type gauge struct {
 	fairTicks, slowTicks int
 	slow                 bool
 
-	// work and busy are the seat's shares of the Machine's. The others have been counted since the last tick.
+	// work and busy are the elector's shares of the Machine's. The others have been counted since the last tick.
 	work, newWork uint64
 	busy, newBusy time.Duration
 }
@@ -139,7 +139,7 @@ func (g *gauge) judge(excess float64) {
 	g.slow = g.excess >= excessLimit || g.slowTicks >= steadyTicks || g.slow && g.excess > 0
 }
 
-// loadWouldFollow reports whether the seat's own work may be what holds its node up, so that a rival would fare no better.
+// loadWouldFollow reports whether the elector's own work may be what holds its node up, so that a rival would fare no better.
 //
 // That is not so if the node has little to do, or no more than the rival's. Nor is it if its other shards alone are more than
 // the rival has. A shard beside a busy one thus moves away, and the busy one stays.

@@ -11,11 +11,11 @@ import "time"
 //
 // The steps:
 //
-//  1. A follower counts the ticks since it heard its leader, and campaigns when its patience ends. If the leader's
+//  1. A follower counts the ticks since it heard its leader, and campaigns when its election timeout ends. If the leader's
 //     machine refuses connections, it does so at once. Raft's pre-vote fails unless the other follower agrees.
 //  2. While answers from the leader are slow, the followers send each other beacons, and so time their own link.
-//  3. A follower doubts a leader whose answers take far longer than the other follower's, and says so in its beacons.
-//  4. While both doubt it, they ignore it, and campaign.
+//  3. A follower suspects a leader whose answers take far longer than the other follower's, and says so in its beacons.
+//  4. While both suspect it, they ignore it, and campaign.
 //
 // Over a slow link, each step of an election is given the time of a round trip in addition. On a quick
 // network that is less than a tick, and changes nothing. The same goes for the time that a slow disk takes
@@ -25,11 +25,11 @@ const (
 	ballotTicks = 3
 	// longestStoreTicks bounds the wait for a voter's disk, because one stall may have made it look far slower than it is.
 	longestStoreTicks = 100
-	// impairedAttempts is how many turns to campaign a replica with a handicap leaves to the others.
+	// impairedAttempts is how many turns to campaign a replica with an impairment leaves to the others.
 	impairedAttempts = 3
 	// Beacons are sent for beaconTicks after the leader's link was longer than beaconLink.
 	beaconTicks, beaconLink = 30, 10 * time.Millisecond
-	// suspicionTicks is how long a leader must lag before it is doubted, and peerSuspicionTicks how long the other follower's doubt counts.
+	// suspicionTicks is how long a leader must lag before it is suspected, and peerSuspicionTicks how long the other follower's suspicion counts.
 	suspicionTicks, peerSuspicionTicks = 2, 10
 )
 
@@ -56,7 +56,7 @@ type election struct {
 
 	// lagging counts the ticks in a row at which the leader was far behind. The other two count down.
 	lagging, beacons, peerSuspicion int
-	// bothSuspect says that both followers doubt the leader.
+	// bothSuspect says that both followers suspect the leader.
 	bothSuspect bool
 }
 
@@ -146,7 +146,7 @@ func (s *Elector) OnGone(node uint64) (d Decision) {
 	return d
 }
 
-// giveUpLeader ends the follower's patience, unless an election is under way.
+// giveUpLeader ends the follower's election timeout, unless an election is under way.
 func (s *Elector) giveUpLeader(d *Decision) {
 	if s.attempts > 0 || s.balloted {
 		return
@@ -159,7 +159,7 @@ func (s *Elector) giveUpLeader(d *Decision) {
 	}
 }
 
-// OnBeacon takes the other follower's word on whether it doubts the leader.
+// OnBeacon takes the other follower's word on whether it suspects the leader.
 func (s *Elector) OnBeacon(from uint64, suspects bool) (d Decision) {
 	if from == s.former {
 		return d
@@ -250,7 +250,7 @@ func (s *Elector) WinsTie(rival Voter, ownSync time.Duration) bool {
 // awaitVotes puts off the next campaign until a vote that is asked for now can have come.
 func (e *election) awaitVotes() { e.campaignAt = max(e.campaignAt, e.silence+e.voteTicks+ballotTicks) }
 
-// TicksRaft reports whether a leader's Raft is to be ticked, before the seat's own tick.
+// TicksRaft reports whether a leader's Raft is to be ticked, before the elector's own tick.
 //
 // Raft deposes a leader that has heard from no quorum within QuorumTicks. Answers come steadily over any link,
 // but the first takes a round trip. So Raft's time passes more slowly until then, if the link is that slow.

@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// Tick is the interval at which Machine.Tick and then Seat.Tick are called.
+	// Tick is the interval at which Machine.Tick and then Elector.Tick are called.
 	Tick = 100 * time.Millisecond
 	// QuorumTicks is how long Raft is to let a leader go on without hearing from a quorum, or try a transfer.
 	QuorumTicks = 8
@@ -57,7 +57,7 @@ type Peer struct {
 	Condition
 	// Link is how long it now takes to get an answer from its node.
 	Link time.Duration
-	// Able says that it is in touch, and has no handicap.
+	// Able says that it is in touch, and has no impairment.
 	Able bool
 	// HasLog says that it has all that the leader has stored, and Streamed that it is sent each new entry at once.
 	HasLog, Streamed bool
@@ -99,7 +99,7 @@ func (f *Facts) peer(id uint64) (_ Peer, found bool) {
 type Decision struct {
 	// Forget has Raft forget its leader, so that it may vote for another. Campaign begins a pre-vote.
 	Forget, Campaign bool
-	// Beacon sends the peers a message that says whether the replica Doubts its leader.
+	// Beacon sends the peers a message that says whether the replica Suspects its leader.
 	Beacon, Suspects bool
 	// TimeDisk has an idle log write something, since only that shows that a disk has recovered.
 	TimeDisk bool
@@ -112,7 +112,7 @@ type Decision struct {
 	Abruptly bool
 }
 
-// A Elector is one replica's part in choosing its group's leader.
+// An Elector is one replica's part in choosing its group's leader.
 type Elector struct {
 	machine *Machine
 	self    uint64
@@ -129,7 +129,7 @@ type Elector struct {
 	transferState
 }
 
-// NewElector returns the seat of one of a group's members. intN draws a number below n.
+// NewElector returns the elector of one of a group's members. intN draws a number below n.
 func NewElector(machine *Machine, group, self uint64, members []uint64, intN func(n int) int) *Elector {
 	s := &Elector{machine: machine, self: self, intN: intN, able: true}
 	s.LineUp(group, members)
@@ -159,7 +159,7 @@ func (s *Elector) rank(member uint64) int { return slices.Index(s.members, membe
 
 func (s *Elector) preferred() bool { return s.rank(s.self) == 0 }
 
-// Able reports whether the replica had no handicap at the last tick.
+// Able reports whether the replica had no impairment at the last tick.
 func (s *Elector) Able() bool { return s.able }
 
 // Condition returns what the replica is to say about itself.

@@ -9,12 +9,12 @@ import (
 
 const ms = time.Millisecond
 
-// A rig is one seat among the members 1, 2 and 3, whose peers are quick unless a test changes the facts.
+// A rig is one elector among the members 1, 2 and 3, whose peers are quick unless a test changes the facts.
 type rig struct {
 	*Elector
 	Facts
 	now time.Duration
-	// Each tick takes elapsed, and the seat does work in it, which takes busy.
+	// Each tick takes elapsed, and the elector does work in it, which takes busy.
 	elapsed, busy time.Duration
 	work          uint64
 	// neighbour is another leader on the node, which does neighbourWork.
@@ -77,7 +77,7 @@ func (r *rig) setPeers(change func(*Peer)) {
 	}
 }
 
-// load has the seat do so much work in a fifth of each tick, and its peers so much at a given pace.
+// load has the elector do so much work in a fifth of each tick, and its peers so much at a given pace.
 func (r *rig) load(own, others uint64, theirPace time.Duration) {
 	r.work = own
 	r.busy = Tick / 5
@@ -102,7 +102,7 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 		"slow links":    {func(r *rig) { r.slowLinks(400 * ms) }, 400 * ms, 500 * ms},
 		"one slow link": {func(r *rig) { r.Peers[0].Link = time.Second }, never, never},
 		"a stutter":     {func(r *rig) { r.elapsed = 250 * ms }, time.Second, 3 * time.Second},
-		"a handicap":    {func(r *rig) { r.Impairment = "it is stopping" }, Tick, Tick},
+		"an impairment": {func(r *rig) { r.Impairment = "it is stopping" }, Tick, Tick},
 		"all disks are slow": {func(r *rig) {
 			r.BestSync = time.Second
 			r.setPeers(func(p *Peer) { p.Delay = 600 * ms })
@@ -243,7 +243,7 @@ func TestOnlyAHealthyPreferredReplicaAsksForTheLead(t *testing.T) {
 	require.Equal(t, never, newRig(3, 2).until(passes))
 	for name, trouble := range map[string]func(*rig){
 		"behind":     func(r *rig) { r.Ready = false },
-		"handicap":   func(r *rig) { r.Impairment = "it is stopping" },
+		"impairment": func(r *rig) { r.Impairment = "it is stopping" },
 		"slow disk":  func(r *rig) { r.BestSync = 30 * ms },
 		"stuttering": func(r *rig) { r.elapsed = 200 * ms },
 	} {
@@ -296,7 +296,7 @@ func TestAnEarlierSlowVoteDelaysNoLaterCampaign(t *testing.T) {
 	require.LessOrEqual(t, r.until(campaigns), ballotTicks*Tick)
 }
 
-func TestARefusedConnectionEndsThePatienceButDisturbsNoBallot(t *testing.T) {
+func TestARefusedConnectionEndsTheElectionTimeoutButDisturbsNoBallot(t *testing.T) {
 	r := newRig(2, 1)
 	require.Zero(t, r.OnGone(3))
 	require.Equal(t, Decision{Forget: true, Campaign: true}, r.OnGone(1))
@@ -308,7 +308,7 @@ func TestARefusedConnectionEndsThePatienceButDisturbsNoBallot(t *testing.T) {
 	require.Zero(t, r.OnGone(1))
 }
 
-func TestAnHeirWaitsForItsLeadersSlowVoteOnlyIfNoOtherCanComeSooner(t *testing.T) {
+func TestATransfereeWaitsForItsLeadersSlowVoteOnlyIfNoOtherCanComeSooner(t *testing.T) {
 	leader := Voter{ID: 1, Sync: 2 * time.Second}
 	r := newRig(2, 1)
 	r.silent = true
@@ -321,7 +321,7 @@ func TestAnHeirWaitsForItsLeadersSlowVoteOnlyIfNoOtherCanComeSooner(t *testing.T
 	require.Equal(t, 3*leader.Sync+ballotTicks*Tick, r.until(campaigns))
 }
 
-func TestALeaderThatIsHeardIsLeftOnlyWhileBothFollowersDoubtIt(t *testing.T) {
+func TestALeaderThatIsHeardIsLeftOnlyWhileBothFollowersSuspectIt(t *testing.T) {
 	suspects := func(d Decision) bool { return d.Suspects }
 	r := newRig(2, 1)
 	r.slowLinks(2 * time.Second)

@@ -3,7 +3,7 @@ package leadership
 import "time"
 
 const (
-	// Patience is how many ticks of silence make a follower campaign. It is the shortest on a calm machine.
+	// The election timeout is how many ticks of silence make a follower campaign. It is the shortest on a calm machine.
 	minElectionTimeout, maxElectionTimeout = 4, 10
 	// latenessFadeTicks is the time in which the memory of a hiccup fades to about a third.
 	latenessFadeTicks = 200
@@ -13,14 +13,14 @@ const (
 	paceWork = 1000
 )
 
-// A Machine is what the seats of one lane have in common. Its figures count those of the node's other lanes too.
+// A Machine is what the electors of one lane have in common. Its figures count those of the node's other lanes too.
 type Machine struct {
 	// now is the time of the last tick, and elapsed the time between that and the one before.
 	now, elapsed time.Duration
 	// lateTick and lateLeader are the longest that a tick and a leader's message have lately been late.
 	lateTick, lateLeader recentLateness
 	cores                uint64
-	// work is that of all the seats, in each tick and for each core, and busy the time that it took.
+	// work is that of all the electors, in each tick and for each core, and busy the time that it took.
 	work, nextWork uint64
 	busy, nextBusy time.Duration
 	pace, backlog  time.Duration
@@ -45,12 +45,12 @@ func (l *Load) Add(more Load) {
 	*l = Load{l.work + more.work, l.busy + more.busy, max(l.backlog, more.backlog), l.reliefs + more.reliefs}
 }
 
-// Load returns that of the machine's own seats.
+// Load returns that of the machine's own electors.
 func (m *Machine) Load() Load {
 	return Load{m.nextWork, m.nextBusy, m.ownBacklog, m.reliefs - m.othersReliefs}
 }
 
-// Tick is called before the seats' ticks, with the latest load of the node's other lanes.
+// Tick is called before the electors' ticks, with the latest load of the node's other lanes.
 func (m *Machine) Tick(now time.Duration, cores int, others Load) {
 	m.elapsed = Tick
 	if m.cores != 0 {
@@ -93,7 +93,7 @@ func (m *Machine) lateness() time.Duration { return m.elapsed - Tick }
 // electionTimeout is longer where silences are usual, as on a busy host.
 func (m *Machine) electionTimeout() int { return max(m.lateTick, m.lateLeader).electionTimeout() }
 
-// A hiccup is the fading memory of something that was late.
+// A recentLateness is the fading memory of something that was late.
 type recentLateness time.Duration
 
 func (h *recentLateness) note(late time.Duration) {

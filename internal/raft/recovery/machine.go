@@ -42,7 +42,7 @@
 //
 // # What cannot be done
 //
-// A whole machine that is restored, with the log's lasting receipts, looks like one that has rebooted, and replicas
+// A whole machine that is restored, with the log's external commit records, looks like one that has rebooted, and replicas
 // that have all lost power must go on unaided. So two machines that are restored at once can lose a write, unless some
 // replica knows of a committed entry that both lack, or of one that either has had and now lacks.
 package recovery

@@ -42,7 +42,7 @@ type modelDisk struct {
 	log    raftLog
 	commit uint8
 	common uint8
-	// unrecorded says that the last entry has no receipt yet.
+	// unrecorded says that the last entry has no commit record yet.
 	unrecorded bool
 }
 
@@ -79,7 +79,7 @@ type delayedReport struct {
 // A budget bounds a search by counting the steps of each kind that are left.
 type budget struct {
 	elections, restarts, badDisks, copies, delays, fences, spares, tears int8
-	// earlyTears counts the tears of entries without receipts. While any is left, receipts lag behind their entries.
+	// earlyTears counts the tears of entries without commit records. While any is left, commit records lag behind their entries.
 	earlyTears int8
 }
 
@@ -101,11 +101,11 @@ type world struct {
 	// a reboot. The group may then wait for an operator.
 	mayWait   bool
 	attesting attesting
-	// commitsEarly breaks the rule that acknowledgements wait for receipts.
+	// commitsEarly breaks the rule that acknowledgements wait for commit records.
 	commitsEarly bool
 }
 
-// attesting says whether lasting receipts vouch for a rebooted disk.
+// attesting says whether external commit records vouch for a rebooted disk.
 type attesting uint8
 
 const (
@@ -293,7 +293,7 @@ func (w *world) elect(i, j int) (bool, error) {
 	return true, nil
 }
 
-// replicate copies a leader's log to a follower, and has both write their receipts, which commits it.
+// replicate copies a leader's log to a follower, and has both write their commit records, which commits it.
 func (w *world) replicate(i, j int) (bool, error) {
 	if !w.copyLog(i, j) {
 		return false, nil
@@ -303,7 +303,7 @@ func (w *world) replicate(i, j int) (bool, error) {
 	return true, w.commit(i)
 }
 
-// replicateEarly copies a leader's log to a follower, and stops before either has written a receipt.
+// replicateEarly copies a leader's log to a follower, and stops before either has written a commit record.
 func (w *world) replicateEarly(i, j int) (bool, error) {
 	if w.left.earlyTears == 0 || !w.copyLog(i, j) {
 		return false, nil
@@ -369,7 +369,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	return true
 }
 
-// tear reboots a node without the last entry of its log. If that had no receipt, it is no harm at all.
+// tear reboots a node without the last entry of its log. If that had no commit record, it is no harm at all.
 func (w *world) tear(i int, how harm) bool {
 	disk := w.nodes[i].disk
 	if disk.log.length == 0 {
@@ -463,7 +463,7 @@ func faultSteps(i int) []step {
 		fault("restarts from the copy", rollBack(exposed)),
 		fault("reboots from the copy", rollBack(unnoticed)),
 		fault("reboots without the end of its log", func(w *world) bool { return spend(&w.left.tears) && w.tear(i, unnoticed) }),
-		fault("reboots without an entry that has no receipt", func(w *world) bool {
+		fault("reboots without an entry that has no commit record", func(w *world) bool {
 			return w.nodes[i].disk.unrecorded && spend(&w.left.earlyTears) && w.tear(i, unharmed)
 		}),
 		fault("moves to a spare machine", func(w *world) bool {
@@ -505,7 +505,7 @@ func pairSteps(i, j int) []step {
 			return w.elect(i, j)
 		}},
 		{name("replicates to"), func(w *world) (bool, error) { return w.replicate(i, j) }},
-		{name("replicates without receipts to"), func(w *world) (bool, error) { return w.replicateEarly(i, j) }},
+		{name("replicates without commit records to"), func(w *world) (bool, error) { return w.replicateEarly(i, j) }},
 		{name("is rebuffed by"), func(w *world) (bool, error) { return w.rebuff(i, j), nil }},
 	}
 	for _, delay := range []bool{false, true} {

@@ -14,7 +14,10 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// This file has the messages between a replica and its group's arbiter.
+// Arbiters.
+//
+// The protocol is in arbiter.go of package recovery. This file has the messages between a replica and its group's
+// arbiter, the gate that holds back a replica's votes and acknowledgements, and the arbiters that the node hosts.
 
 // consultAfterTicks is how long a replica that has started waits for both its peers. A third disk may have evidence that the arbiter lacks.
 const consultAfterTicks = 3
@@ -153,7 +156,7 @@ func decodeTestimony(t *wire.Arbitration_Testimony) recovery.Testimony {
 // awaitThirdFor is how long a commit waits for a third replica that has kept up so far, before the arbiter is asked as well.
 const awaitThirdFor = 5 * time.Millisecond
 
-// A gate keeps votes and acknowledgements from Raft until a third party knows of them; see arbiter.go in package recovery.
+// A gate keeps votes and acknowledgements from Raft until a third party knows of them.
 // A nil gate keeps nothing back.
 type gate struct {
 	node  *raftNode
@@ -368,7 +371,7 @@ func (g *gate) onAnswer(m *wire.Arbitration) {
 	}
 }
 
-// This file hosts the arbiters of groups of which the node has no replica; see arbiter.go in package recovery.
+// A node hosts the arbiters of groups of which it has no replica.
 //
 // An arbiter's note is a group of the node's log that has an end and no entries. So it shares the syncs of the node's
 // replicas, and whatever exposes an older copy of their logs exposes it too.

@@ -42,7 +42,7 @@ func newCheckpointRig(t *testing.T) *checkpointRig {
 }
 
 // pressureAt applies entries until the rows in memory are that share of a checkpoint's size. Each row is
-// written twice, which makes the young ones worth carrying.
+// written twice, which makes the young ones worth retaining.
 func (r *checkpointRig) pressureAt(percent int) float64 {
 	const lifespan = 2000
 	key := func(row uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, row) }
@@ -72,7 +72,7 @@ func TestPressureRisesAsRowsGatherBehindACheckpoint(t *testing.T) {
 	require.False(t, r.BackedUp())
 }
 
-func TestRowsThatAreBeingCarriedAreNoBacklog(t *testing.T) {
+func TestRowsThatAreBeingRetainedAreNoBacklog(t *testing.T) {
 	r := newCheckpointRig(t)
 	r.pressureAt(hurriedPercent - 1)
 	r.writer.Advance(0)

@@ -206,7 +206,7 @@ func (rn *raftNode) preferRoom(facts *leadership.Facts) {
 	if isFull && facts.Impairment == "" {
 		facts.Impairment = "its disk is nearly full"
 	} else if facts.Impairment != "" {
-		return // Any heir is better than none.
+		return // Any new leader is better than none.
 	}
 	for n, p := range facts.Peers {
 		facts.Peers[n].Able = p.Able && rn.hasRoom(p.ID)

@@ -35,7 +35,7 @@ import (
 //     applying anything. It still votes and stores the log, and it may lead, but serves no client.
 //  3. Other panics that recur make it rest in the same way, for a time that doubles.
 //  4. A halted replica goes on when its node is restarted, perhaps with a fixed build, or when
-//     the log brings an operator's override; see halt.go.
+//     the log brings an operator's override; see below.
 
 const (
 	firstRest, longestRest = time.Second, 30 * time.Second

@@ -33,7 +33,7 @@ type Hosts struct {
 	wanted Arrangement
 	// strays are the groups that an earlier run of the node left on the disk, and that no Arrangement has covered yet.
 	strays []uint64
-	// reports has the latest of each lane; see lanes.go.
+	// reports has the latest of each lane.
 	reports []laneReport
 }
 

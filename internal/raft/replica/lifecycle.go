@@ -209,7 +209,7 @@ func (r *Replica) recover(cause error) {
 	r.rebuild(cause)
 }
 
-// rebuild reopens the replica on an empty store. The old one is kept aside; see scrub.go.
+// rebuild reopens the replica on an empty store. The old one is kept aside; see salvage.
 func (r *Replica) rebuild(cause error) {
 	r.logger.Error("this replica's store is damaged; rebuilding it", "error", cause)
 	r.open(func() error { return store.Discard(r.dir, r.host.Store, cause) })

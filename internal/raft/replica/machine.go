@@ -33,7 +33,7 @@ type StateMachine interface {
 type Leaser interface {
 	// ForgetLeases says that another replica leads, and so is the one to hear which leases end.
 	ForgetLeases()
-	// PassLeases encodes them for the TakeLeases of the next leader; see election.go.
+	// PassLeases encodes them for the TakeLeases of the next leader; see leaseWait.
 	PassLeases() []byte
 	TakeLeases([]byte)
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// This file is the parent's side of a move, and move.go is the other side. Package handoff
+// Moves.
+//
+// The parent's side of a move comes first, and the successors' side begins at Origin. Package handoff
 // describes the protocol and takes its decisions.
 
 // A Move is the catalog's plan to replace a group by its successors.

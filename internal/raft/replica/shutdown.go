@@ -39,7 +39,7 @@ func (r *Replica) mayOweFence() bool {
 	return r.mayOfferFence() && (len(present) == 1 || unheard)
 }
 
-// onShutdownProbe is both sides' part for a probe that may be a farewell.
+// onShutdownProbe is both sides' part for a probe that may announce a shutdown.
 func (h *Host) onShutdownProbe(from uint64, probe *wire.Probe) {
 	switch {
 	case probe.Nonce != shutdownNonce:

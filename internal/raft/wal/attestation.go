@@ -2,15 +2,15 @@ package wal
 
 import "slices"
 
-// Vouchers.
+// Disk attestations.
 //
 // The problem: after a reboot, a replica cannot tell its disk from an older copy, and so waits for both of its peers.
 //
-// The invariant: if Options.ExternalAttests is set, a voucher in the lasting file covers all that its group has promised.
+// The invariant: if Options.ExternalAttests is set, an attestation in the external file covers all that its group has promised.
 //
 // The steps:
 //
-//  1. Each lasting receipt has a voucher while its group is verified. That names the end of the group's log, and has a
+//  1. Each external commit record has an attestation while its group is verified. That names the end of the group's log, and has a
 //     digest of its term, its vote and its recovery state.
 //  2. No batch counts until the file is synced. So the log cannot go on without the file, as it otherwise does.
 //  3. Open takes a group for verified if its log has been in just that state. One that is merely as late is not enough:
@@ -52,7 +52,7 @@ func (f *externalFile) recordAttestations(b *Batch) {
 	}
 }
 
-// issue brings a receipt's voucher up to date, or withdraws it.
+// issue brings a commit record's attestation up to date, or withdraws it.
 func (f *externalFile) issue(r *externalRecord, verified bool) {
 	var next attestation
 	if verified && f.options.ExternalAttests {
@@ -62,7 +62,7 @@ func (f *externalFile) issue(r *externalRecord, verified bool) {
 	r.attestation = next
 }
 
-// checkAttestations verifies the groups that match their vouchers, and withdraws all others.
+// checkAttestations verifies the groups that match their attestations, and withdraws all others.
 func (l *Log) checkAttestations() {
 	f := &l.external
 	for i := range f.records {

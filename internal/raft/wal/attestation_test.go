@@ -19,7 +19,7 @@ func newAttestingRig(t *testing.T) *externalRig {
 	return r
 }
 
-func TestAVoucherKeepsAGroupVerifiedThroughReboots(t *testing.T) {
+func TestAnAttestationKeepsAGroupVerifiedThroughReboots(t *testing.T) {
 	r := newAttestingRig(t)
 	for range 3 {
 		r.rebootOn(r.disk)
@@ -31,7 +31,7 @@ func TestAVoucherKeepsAGroupVerifiedThroughReboots(t *testing.T) {
 	}
 }
 
-func TestAVoucherCoversALogThatIsAheadOfIt(t *testing.T) {
+func TestAnAttestationCoversALogThatIsAheadOfIt(t *testing.T) {
 	r := newAttestingRig(t)
 	r.Group(1).SetHardState(9, 2, 0)
 	require.NoError(t, r.Take().Write())
@@ -40,7 +40,7 @@ func TestAVoucherCoversALogThatIsAheadOfIt(t *testing.T) {
 	require.EqualValues(t, 9, r.Group(1).HardState().GetTerm())
 }
 
-func TestAVoucherOutlastsTheSegmentsOfItsGroup(t *testing.T) {
+func TestAnAttestationOutlastsTheSegmentsOfItsGroup(t *testing.T) {
 	r := newAttestingRig(t)
 	r.Group(1).Release(3)
 	first := r.segments[0]
@@ -52,7 +52,7 @@ func TestAVoucherOutlastsTheSegmentsOfItsGroup(t *testing.T) {
 	require.True(t, r.Group(1).Verified())
 }
 
-func TestAVoucherCoversNoCopyFromBeforeAnyPromise(t *testing.T) {
+func TestAnAttestationCoversNoCopyFromBeforeAnyPromise(t *testing.T) {
 	for name, promise := range map[string]func(*Group){
 		"an entry":         func(g *Group) { g.Append([]*raftpb.Entry{testEntry(5, 3, 10)}) },
 		"a replaced entry": func(g *Group) { g.Append([]*raftpb.Entry{testEntry(4, 2, 10)}) },
@@ -75,9 +75,9 @@ func TestAVoucherCoversNoCopyFromBeforeAnyPromise(t *testing.T) {
 	}
 }
 
-func TestARunWithoutVouchersOrOnAnotherDiskWithdrawsThem(t *testing.T) {
+func TestARunWithoutAttestationsOrOnAnotherDiskWithdrawsThem(t *testing.T) {
 	for name, detour := range map[string]func(*externalRig){
-		"without vouchers": func(r *externalRig) {
+		"without attestations": func(r *externalRig) {
 			r.settings.ExternalAttests = false
 			r.rebootOn(r.disk)
 			require.False(t, r.Group(1).Verified())
@@ -93,7 +93,7 @@ func TestARunWithoutVouchersOrOnAnotherDiskWithdrawsThem(t *testing.T) {
 	}
 }
 
-func TestADamagedVoucherCoversNoOlderCopy(t *testing.T) {
+func TestADamagedAttestationCoversNoOlderCopy(t *testing.T) {
 	r := newAttestingRig(t)
 	older := r.backup()
 	r.grow(1, 1)
@@ -106,7 +106,7 @@ func TestADamagedVoucherCoversNoOlderCopy(t *testing.T) {
 	}
 }
 
-func TestNoBatchCountsUntilItsVoucherIsWritten(t *testing.T) {
+func TestNoBatchCountsUntilItsAttestationIsWritten(t *testing.T) {
 	r := newAttestingRig(t)
 	fault := failing(errorfs.OpFileWriteAt)
 	broken := fault
@@ -119,7 +119,7 @@ func TestNoBatchCountsUntilItsVoucherIsWritten(t *testing.T) {
 	require.NoError(t, batch.Write())
 	r.Finish(batch)
 	fault = broken
-	require.ErrorContains(t, r.writeCommitRecords(), "lasting receipts")
+	require.ErrorContains(t, r.writeCommitRecords(), "external commit records")
 	fault = nil
 	require.NoError(t, r.writeCommitRecords())
 	r.rebootOn(older)

@@ -9,32 +9,32 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
-// Receipts.
+// Commit records.
 //
 // The problem: a last batch that has been damaged looks like one that a loss of power has torn, and a reboot erases
 // the mark that tells them apart. Replicas that have all lost power must go on unaided, so a torn batch cannot count as a loss.
 //
-// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable, and no
-// majority counts on a later one. So a log that falls short of its receipt has been damaged, and one that reaches it has
+// The invariant: a file beside the segments, the commit record, names the end of a batch that has been durable, and no
+// majority counts on a later one. So a log that falls short of its commit record has been damaged, and one that reaches it has
 // at most lost entries that all the other replicas have too.
 //
 // The steps:
 //
-//  1. After each batch is durable, and before it counts towards a majority, the receipt is overwritten and synced. This
-//     cannot share the batch's own fsync, or else a torn batch could have a receipt.
-//  2. Open compares the receipt with the end of the log.
+//  1. After each batch is durable, and before it counts towards a majority, the commit record is overwritten and synced. This
+//     cannot share the batch's own fsync, or else a torn batch could have a commit record.
+//  2. Open compares the commit record with the end of the log.
 //
-// A receipt is copied together with its log, and so says nothing about older copies. For those, see external_record.go.
+// A commit record is copied together with its log, and so says nothing about older copies. For those, see external_record.go.
 
-// The receipt's file has the following layout, and perhaps zeros after it. It fits into one sector, so a loss of power does not tear it.
+// The commit record's file has the following layout, and perhaps zeros after it. It fits into one sector, so a loss of power does not tear it.
 //
-//	receipt  segment:8 offset:8 sum:8
+//	record  segment:8 offset:8 sum:8
 const (
 	commitRecordName  = "receipt"
 	commitRecordBytes = 24
 )
 
-// A receipt says where a batch ends.
+// A commitRecord says where a batch ends.
 type commitRecord struct{ segment, offset uint64 }
 
 func commitRecordAt(s *segment, position int64) commitRecord {
@@ -59,7 +59,7 @@ func decodeCommitRecord(data []byte) (r commitRecord, valid bool) {
 	return commitRecord{segment, offset}, true
 }
 
-// WriteCommitRecords makes durable the receipts of the batches that were written since its last call, given in their order. It may
+// WriteCommitRecords makes durable the commit records of the batches that were written since its last call, given in their order. It may
 // run beside a Batch.Write but not beside itself, and can be called again after an error.
 func (l *Log) WriteCommitRecords(batches []*Batch) error {
 	last := batches[len(batches)-1]
@@ -76,7 +76,7 @@ func (l *Log) WriteCommitRecords(batches []*Batch) error {
 type commitRecordFile struct {
 	options Options
 	file    syncedFile
-	// valid says that Open found a receipt in the file.
+	// valid says that Open found a commit record in the file.
 	valid bool
 }
 
@@ -84,7 +84,7 @@ func (f *commitRecordFile) path() string {
 	return f.options.FS.PathJoin(f.options.Dir, commitRecordName)
 }
 
-// read returns a zero receipt if the file is missing or damaged.
+// read returns a zero commit record if the file is missing or damaged.
 func (f *commitRecordFile) read() (r commitRecord, err error) {
 	file, err := f.options.FS.Open(f.path())
 	if err == nil {
@@ -99,7 +99,7 @@ func (f *commitRecordFile) read() (r commitRecord, err error) {
 	return r, err
 }
 
-// write durably replaces the receipt.
+// write durably replaces the commit record.
 func (f *commitRecordFile) write(r commitRecord) error {
 	if !f.file.isOpen() {
 		if err := f.open(); err != nil {
@@ -125,7 +125,7 @@ func (f *commitRecordFile) open() error {
 	return nil
 }
 
-// checkCommitRecord compares the receipt with the end of the log, for the groups that the mark has not verified.
+// checkCommitRecord compares the commit record with the end of the log, for the groups that the mark has not verified.
 // Whatever speaks against the log stays until the first batch, in which the caller records it.
 func (l *Log) checkCommitRecord() error {
 	stored, err := l.commitRecord.read()
@@ -137,7 +137,7 @@ func (l *Log) checkCommitRecord() error {
 	if !blank {
 		end = commitRecordAt(l.segments[len(l.segments)-1], l.end)
 	}
-	// Only damage takes a receipt away, and it may have taken the end of the log too.
+	// Only damage takes a commit record away, and it may have taken the end of the log too.
 	missing := !l.commitRecord.valid && !blank
 	if missing || end.before(stored) {
 		l.rolledBack = true

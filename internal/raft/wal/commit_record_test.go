@@ -39,17 +39,17 @@ var damagedEnds = map[string]func(r *rig, lastBatch int64){
 	"flipped byte":    func(r *rig, lastBatch int64) { r.flip(r.disk, r.newestFile(), lastBatch+100) },
 	"no trace":        func(r *rig, lastBatch int64) { r.replace(r.disk, r.newestFile(), r.read(r.newestFile())[:lastBatch]) },
 	"segment missing": func(r *rig, _ int64) { require.NoError(r.t, r.disk.Remove(r.newestFile())) },
-	"receipt too": func(r *rig, lastBatch int64) {
+	"commit record too": func(r *rig, lastBatch int64) {
 		r.flip(r.disk, r.newestFile(), lastBatch+100)
 		r.flip(r.disk, r.commitRecord.path(), 3)
 	},
-	"no trace and no receipt": func(r *rig, lastBatch int64) {
+	"no trace and no commit record": func(r *rig, lastBatch int64) {
 		r.replace(r.disk, r.newestFile(), r.read(r.newestFile())[:lastBatch])
 		require.NoError(r.t, r.disk.Remove(r.commitRecord.path()))
 	},
 }
 
-func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
+func TestACommitRecordShowsThatALogHasLostItsEnd(t *testing.T) {
 	for name, damage := range damagedEnds {
 		t.Run(name, func(t *testing.T) {
 			r := grownRig(t)
@@ -68,7 +68,7 @@ func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
 	}
 }
 
-func TestAReceiptIsDurableOnceItIsWritten(t *testing.T) {
+func TestACommitRecordIsDurableOnceItIsWritten(t *testing.T) {
 	for name, damage := range damagedEnds {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -81,7 +81,7 @@ func TestAReceiptIsDurableOnceItIsWritten(t *testing.T) {
 			r.restart()
 			require.True(t, r.RolledBack() && r.Group(1).RolledBack())
 
-			// This batch ends before the old receipt, which must not come back.
+			// This batch ends before the old commit record, which must not come back.
 			r.Group(1).SetHardState(2, 1, 0)
 			r.commit()
 			r.reboot()
@@ -90,7 +90,7 @@ func TestAReceiptIsDurableOnceItIsWritten(t *testing.T) {
 	}
 }
 
-func TestABatchTakesOneSyncAndBatchesShareAReceipt(t *testing.T) {
+func TestABatchTakesOneSyncAndBatchesShareACommitRecord(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 1)
 	syncs := 0
@@ -116,7 +116,7 @@ func TestABatchTakesOneSyncAndBatchesShareAReceipt(t *testing.T) {
 	require.True(t, r.Group(1).RolledBack())
 }
 
-func TestTheMarkShowsADamagedEndThatHasNoReceiptYet(t *testing.T) {
+func TestTheMarkShowsADamagedEndThatHasNoCommitRecordYet(t *testing.T) {
 	r := grownRig(t)
 	r.Group(1).Append([]*raftpb.Entry{testEntry(21, 1, 1000)})
 	b := r.Take()
@@ -128,7 +128,7 @@ func TestTheMarkShowsADamagedEndThatHasNoReceiptYet(t *testing.T) {
 }
 
 // The batch is an ordinary one, or the first of a log, or one that opens a segment and deletes others.
-func TestALossOfPowerLeavesNoDoubtAboutALog(t *testing.T) {
+func TestALossOfPowerDoesNotLookLikeARollback(t *testing.T) {
 	short.Skip(t)
 	for batches := range 120 {
 		for steps, written := 0, false; !written; steps++ {
@@ -163,7 +163,7 @@ func TestALossOfPowerLeavesNoDoubtAboutALog(t *testing.T) {
 	}
 }
 
-func TestATornBatchHasNoReceipt(t *testing.T) {
+func TestATornBatchHasNoCommitRecord(t *testing.T) {
 	r := grownRig(t)
 	commitRecord := r.read(r.commitRecord.path())
 	r.grow(1, 1)
@@ -175,7 +175,7 @@ func TestATornBatchHasNoReceipt(t *testing.T) {
 	require.False(t, r.Group(1).RolledBack())
 }
 
-func TestADamagedReceiptIsReplaced(t *testing.T) {
+func TestADamagedCommitRecordIsReplaced(t *testing.T) {
 	for _, rebooted := range []bool{false, true} {
 		r := grownRig(t)
 		r.flip(r.disk, r.commitRecord.path(), 3)
@@ -209,7 +209,7 @@ func TestEveryBadByteInTheLastBatchIsNoticed(t *testing.T) {
 }
 
 // Batches of one size fall exactly on the records that a recycled file had before.
-func TestOldRecordsInARecycledFileLeaveNoDoubt(t *testing.T) {
+func TestOldRecordsInARecycledFileDoNotLookLikeARollback(t *testing.T) {
 	r := newRig(t)
 	for range 200 {
 		r.Group(1).Release(r.Group(1).last())

@@ -72,7 +72,7 @@ func TestASyncedFileHoldsWhatWasWritten(t *testing.T) {
 func TestALogOnARealDiskOpensAgain(t *testing.T) {
 	dir := t.TempDir()
 	options := Options{
-		FS: vfs.Default, Dir: filepath.Join(dir, "log"), MarkPath: "mark", ExternalFS: vfs.Default, ExternalPath: filepath.Join(dir, "receipts"),
+		FS: vfs.Default, Dir: filepath.Join(dir, "log"), MarkPath: "mark", ExternalFS: vfs.Default, ExternalPath: filepath.Join(dir, "records"),
 		SegmentBytes: 16 << 10,
 	}
 	for round := range uint64(4) {

@@ -8,9 +8,9 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
-// Lasting receipts.
+// External commit records.
 //
-// The problem: a data folder that is restored during a reboot brings its own receipt, and the mark is gone.
+// The problem: a data folder that is restored during a reboot brings its own commit record, and the mark is gone.
 //
 // The invariant: a file apart from the data folder names the last entry of each group on which a majority may count.
 //
@@ -20,23 +20,23 @@ import (
 //  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
 //
 // The file only ever speaks against a log, because it may have been restored too; for the exception, see attestation.go. So one
-// that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
+// that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its commit record alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
 
 // The file is an array of records. None crosses a sector, and each keeps its place, so a torn write leaves
 // each either old or new. A free place has a chain value of zero.
 //
-//	record  group:8 lastIndex:8 lastTerm:8 chain:8 sum:8 voucherIndex:8 voucherTerm:8 voucherDigest:8
+//	record  group:8 lastIndex:8 lastTerm:8 chain:8 sum:8 attestedIndex:8 attestedTerm:8 attestedDigest:8
 const externalRecordBytes = 64
 
-// A externalRecord says that a group's log reached an entry with the batch that has a chain value.
+// An externalRecord says that a group's log reached an entry with the batch that has a chain value.
 type externalRecord struct {
 	group uint64
 	last  entryID
 	chain uint64
-	// voucher is zero unless the group is verified. earned is what it would be then, and is not stored.
+	// attestation is zero unless the group is verified. candidate is what it would be then, and is not stored.
 	attestation, candidate attestation
-	// reached says that Open has found the state that the voucher names.
+	// reached says that Open has found the state that the attestation names.
 	reached bool
 }
 
@@ -51,7 +51,7 @@ type externalFile struct {
 	records []externalRecord
 	// replayed has the chain values that Open found in the file, and says whether the log has those batches.
 	replayed map[uint64]bool
-	// unsaved says that the receipts differ from the file, and failing that the last attempt to save them failed.
+	// unsaved says that the commit records differ from the file, and failing that the last attempt to save them failed.
 	unsaved, failing bool
 }
 
@@ -86,7 +86,7 @@ func (f *externalFile) onReplay(chain uint64) {
 	}
 }
 
-// of returns a group's receipt, or nil.
+// of returns a group's commit record, or nil.
 func (f *externalFile) of(group uint64) *externalRecord {
 	for i, r := range f.records {
 		if r.group == group && !r.isFree() {
@@ -96,7 +96,7 @@ func (f *externalFile) of(group uint64) *externalRecord {
 	return nil
 }
 
-// record notes how far a group has got. Only a verified group's receipt may go back, as when a leader replaces entries.
+// record notes how far a group has got. Only a verified group's commit record may go back, as when a leader replaces entries.
 func (f *externalFile) record(next externalRecord, verified bool) {
 	place := f.of(next.group)
 	if place == nil {
@@ -125,8 +125,8 @@ func (f *externalFile) recordBatch(b *Batch) {
 	}
 }
 
-// save makes the receipts durable. The log goes on without them if it fails, since they are on another disk than the data.
-// It returns the error only if they vouch.
+// save makes the commit records durable. The log goes on without them if it fails, since they are on another disk than the data.
+// It returns the error only if they hold attestations.
 func (f *externalFile) save() error {
 	if !f.unsaved || f.options.ExternalPath == "" {
 		return nil
@@ -136,10 +136,10 @@ func (f *externalFile) save() error {
 		err = errors.Join(err, f.close())
 	}
 	if err != nil && f.options.ExternalAttests {
-		return fmt.Errorf("write the lasting receipts in %s; check that disk: %w", f.options.ExternalPath, err)
+		return fmt.Errorf("write the external commit records in %s; check that disk: %w", f.options.ExternalPath, err)
 	}
 	if err != nil && !f.failing {
-		f.options.Logger.Warn("cannot write the lasting receipts; after a reboot this node may not notice an older copy of its data folder",
+		f.options.Logger.Warn("cannot write the external commit records; after a reboot this node may not notice an older copy of its data folder",
 			"path", f.options.ExternalPath, "error", err)
 	}
 	f.failing = err != nil
@@ -174,7 +174,7 @@ func (f *externalFile) open() error {
 
 func (f *externalFile) close() error { return f.file.close() }
 
-// checkExternalRecords flags the groups that fall short of their receipts.
+// checkExternalRecords flags the groups that fall short of their commit records.
 func (l *Log) checkExternalRecords() error {
 	for _, g := range l.groups {
 		if r := l.external.of(g.id); r != nil && !l.external.replayed[r.chain] && g.idAt(g.last()).before(r.last) {

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A externalRig has a second disk, for the lasting receipts.
+// An externalRig has a second disk, for the external commit records.
 type externalRig struct {
 	*rig
 	state *vfs.MemFS
@@ -17,7 +17,7 @@ type externalRig struct {
 
 func newExternalRig(t *testing.T) *externalRig {
 	r := &externalRig{rig: newRig(t), state: vfs.NewCrashableMem()}
-	r.settings.ExternalPath = "state/receipts"
+	r.settings.ExternalPath = "state/records"
 	r.rebootOn(r.disk)
 	r.grow(1, 3)
 	r.grow(2, 3)
@@ -31,7 +31,7 @@ func (r *externalRig) rebootOn(disk *vfs.MemFS) {
 	r.restore(disk.CrashClone(vfs.CrashCloneCfg{}))
 }
 
-func TestLastingReceiptsExposeAnOlderCopyAfterAReboot(t *testing.T) {
+func TestExternalRecordsExposeAnOlderCopyAfterAReboot(t *testing.T) {
 	r := newExternalRig(t)
 	older := r.backup()
 	r.grow(1, 1)
@@ -48,7 +48,7 @@ func TestLastingReceiptsExposeAnOlderCopyAfterAReboot(t *testing.T) {
 	require.True(t, r.Group(2).RolledBack(), "this group has gone on without it")
 }
 
-func TestAReplicaThatIsCatchingUpKeepsItsLastingReceipt(t *testing.T) {
+func TestAReplicaThatIsCatchingUpKeepsItsExternalRecord(t *testing.T) {
 	r := newExternalRig(t)
 	older := r.backup()
 	r.grow(1, 1)
@@ -58,7 +58,7 @@ func TestAReplicaThatIsCatchingUpKeepsItsLastingReceipt(t *testing.T) {
 	require.True(t, r.Group(1).RolledBack())
 }
 
-func TestStaleOrDamagedLastingReceiptsAccuseNoSoundLog(t *testing.T) {
+func TestStaleOrDamagedExternalRecordsAccuseNoSoundLog(t *testing.T) {
 	r := newExternalRig(t)
 	r.Group(1).Append([]*raftpb.Entry{testEntry(4, 3, 10)})
 	r.commit()
@@ -75,7 +75,7 @@ func TestStaleOrDamagedLastingReceiptsAccuseNoSoundLog(t *testing.T) {
 	}
 }
 
-func TestGroupsThatHaveEndedLeaveNoLastingReceipts(t *testing.T) {
+func TestGroupsThatHaveEndedLeaveNoExternalRecords(t *testing.T) {
 	r := newExternalRig(t)
 	for id := uint64(3); id < 20; id++ {
 		r.grow(id, 1)
@@ -87,7 +87,7 @@ func TestGroupsThatHaveEndedLeaveNoLastingReceipts(t *testing.T) {
 	require.Len(t, r.external.records, 3)
 }
 
-func TestTheLogGoesOnWhileItsLastingReceiptsCannotBeWritten(t *testing.T) {
+func TestTheLogGoesOnWhileItsExternalRecordsCannotBeWritten(t *testing.T) {
 	r := newExternalRig(t)
 	fault := failing(errorfs.OpFileWriteAt)
 	r.settings.ExternalFS = hooked(r.state, &fault)
@@ -134,7 +134,7 @@ func TestAMarkThatEndsAfterItsFirstSumStillVerifies(t *testing.T) {
 }
 
 func BenchmarkBatch(b *testing.B) {
-	for name, external := range map[string]string{"receipt": "", "lasting-receipts": b.TempDir() + "/receipts"} {
+	for name, external := range map[string]string{"commit record": "", "external-records": b.TempDir() + "/records"} {
 		b.Run(name, func(b *testing.B) {
 			l, err := Open(Options{FS: vfs.Default, Dir: b.TempDir(), MarkFS: vfs.NewMem(), MarkPath: "mark", ExternalFS: vfs.Default, ExternalPath: external})
 			require.NoError(b, err)

@@ -163,10 +163,10 @@ func (g *Group) HardState() *raftpb.HardState {
 }
 
 // Verified reports whether the group is known to have forgotten nothing: SetVerified
-// said so, and the mark or a voucher has matched at every Open since.
+// said so, and the mark or an attestation has matched at every Open since.
 func (g *Group) Verified() bool { return g.verified }
 
-// RolledBack reports whether the mark or a receipt showed, at Open, that the group may have acknowledged entries
+// RolledBack reports whether the mark or a commit record showed, at Open, that the group may have acknowledged entries
 // or cast votes which this log does not hold.
 func (g *Group) RolledBack() bool { return g.rolledBack }
 

@@ -134,13 +134,13 @@ func TestARollbackIsRecordedForAGroupWithoutALane(t *testing.T) {
 	require.False(t, r.Group(1).Verified())
 }
 
-// Under the race detector, this shows what the lanes, the writer, the receipts and the checks share.
+// Under the race detector, this shows what the lanes, the writer, the commit records and the checks share.
 func TestLanesOnRealThreadsWithRealFiles(t *testing.T) {
 	const groups, entriesPerRound = 12, 150
 	dir := t.TempDir()
 	options := Options{
 		FS: vfs.Default, Dir: filepath.Join(dir, "a", "raft"), MarkFS: vfs.Default, MarkPath: filepath.Join(dir, "b", "mark"),
-		ExternalFS: vfs.Default, ExternalPath: filepath.Join(dir, "c", "receipts"), ExternalAttests: true,
+		ExternalFS: vfs.Default, ExternalPath: filepath.Join(dir, "c", "records"), ExternalAttests: true,
 		SegmentBytes: 16 << 10, SpareBytes: 128 << 10,
 	}
 	for round, lanes := range []int{1, 4, 2, 3} {
@@ -181,7 +181,7 @@ func TestLanesOnRealThreadsWithRealFiles(t *testing.T) {
 	}
 }
 
-// runLanes gives each lane, the writer and the receipts a goroutine. submit returns once few enough parts are unfinished.
+// runLanes gives each lane, the writer and the commit records a goroutine. submit returns once few enough parts are unfinished.
 func runLanes(t testing.TB, l *Log, run func(own *Lane, submit func(mostUnfinished int))) {
 	due := make(chan struct{}, 1)
 	unrecorded := make(chan *Batch, 4)

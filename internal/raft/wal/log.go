@@ -48,11 +48,11 @@ type Options struct {
 	// restored together with Dir.
 	MarkFS   vfs.FS
 	MarkPath string
-	// ExternalFS and ExternalPath, if set, place the lasting receipts, which outlive a reboot and
+	// ExternalFS and ExternalPath, if set, place the external commit records, which outlive a reboot and
 	// should not be restored together with Dir either.
 	ExternalFS   vfs.FS
 	ExternalPath string
-	// ExternalAttests declares that the lasting receipts are never set back; see attestation.go.
+	// ExternalAttests declares that the external commit records are never set back; see attestation.go.
 	ExternalAttests bool
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
@@ -118,7 +118,7 @@ func (l *Log) Damaged() bool { return l.damaged }
 // here. Only Group.Verified says that no earlier Open found otherwise.
 func (l *Log) Intact() bool { return l.intact }
 
-// RolledBack reports whether the mark or the receipt showed, at Open, that this log is not the one
+// RolledBack reports whether the mark or the commit record showed, at Open, that this log is not the one
 // that was last open here: it is an older copy, or has lost its end.
 func (l *Log) RolledBack() bool { return l.rolledBack }
 

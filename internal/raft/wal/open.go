@@ -16,7 +16,7 @@ import (
 // discards a torn last batch. Other damage is not an error either: see Damaged.
 //
 // The loss of the newest batches or segments looks just like a torn write, or like the log at an
-// earlier moment. Only the mark or a receipt reveals it: see Group.Verified and Group.RolledBack.
+// earlier moment. Only the mark or a commit record reveals it: see Group.Verified and Group.RolledBack.
 func Open(o Options) (*Log, error) {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)

@@ -18,7 +18,7 @@ type rig struct {
 	t            testing.TB
 	disk, memory *vfs.MemFS
 	settings     Options
-	// unrecorded has the batches that are finished and have no receipts yet.
+	// unrecorded has the batches that are finished and have no commit records yet.
 	unrecorded []*Batch
 	// onDisk and onMemory, if set, see each file operation first and may fail it.
 	onDisk, onMemory errorfs.InjectorFunc

@@ -35,7 +35,7 @@ const (
 	maxChunks = 1<<(32-placeBits) - 1
 
 	// The header is the lengths of the cell, of the key and of the value, the number of a recorder's note, the time of
-	// the row's arrival, its seat in its table's order, the class of its lifespan, and flags.
+	// the row's arrival, its slot in its table's order, the class of its lifespan, and flags.
 	headerBytes = 4 + 4 + 4 + 4 + 4 + 4 + 1 + 1
 	bornAt      = 16
 	pageSlotAt  = bornAt + 4
@@ -53,7 +53,7 @@ const (
 	older, purged = 1 << 4, 1 << 5
 	// passed says whether a pass has visited the cell, by being equal to the layer's.
 	passed = 1 << 6
-	// unwritten says that the row has been carried, and that its table on the disk does not have it. Unlike a fresh row it
+	// unwritten says that the row has been retained, and that its table on the disk does not have it. Unlike a fresh row it
 	// may be in the layer below, so deleting it leaves a tombstone while there is one. But no checkpoint writes that.
 	unwritten = 1 << 7
 )

@@ -20,7 +20,7 @@ import (
 //
 //  1. Mark flags the cells of the active layer as older. Writing a cell clears its flag.
 //  2. A checkpoint adds a sorted list of its older cells, and one of the others. Lists are rows of the store's own
-//     table, so they become durable with the checkpoint, and go wherever the rows go. A row that is carried keeps its flag instead.
+//     table, so they become durable with the checkpoint, and go wherever the rows go. A row that is retained keeps its flag instead.
 //  3. A list has small values itself, since their keys are scattered and looking them up would cost more.
 //  4. A checkpoint also deletes the lists that are no longer needed, and all of them if they have grown too large.
 

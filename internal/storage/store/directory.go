@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	// formatVersion 2 has a carriage, whose rows a build of format 1 would not see.
+	// formatVersion 2 has retained rows, which a build of format 1 would not see.
 	formatVersion = 2
 	formatFile    = "FORMAT"
 	formatLayout  = "millrace store %d %x\n"

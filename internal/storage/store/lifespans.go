@@ -11,10 +11,10 @@ import (
 type lifespans [256]int32
 
 const (
-	// Carrying a row over a checkpoint costs about one part in retainAdvantage of writing it to its table in vain.
+	// Retaining a row over a checkpoint costs about one part in retainAdvantage of writing it to its table in vain.
 	retainAdvantage = 4
-	// maxRetainedPeriods is the most periods between checkpoints that a row is carried for. So nothing
-	// is carried once the writes stop.
+	// maxRetainedPeriods is the most periods between checkpoints that a row is retained for. So nothing
+	// is retained once the writes stop.
 	maxRetainedPeriods = 2
 )
 
@@ -49,7 +49,7 @@ func (t *table) setLifespan(c cell, writes uint32) {
 	t.lifespans[c[lifespanAt]]++
 }
 
-// youth returns the age up to which the table's rows are worth carrying over a checkpoint.
+// youth returns the age up to which the table's rows are worth retaining over a checkpoint.
 //
 // The chance that a checkpoint falls within a row's life is in proportion to its lifespan. So an age saves the sum of
 // the lifespans up to it, and costs itself for every row.

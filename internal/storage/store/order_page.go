@@ -12,9 +12,9 @@ const pageRows = 64
 // A page lists some consecutive rows of an order.
 //
 // Few of its lines are in the processor's cache when it is used, so it is built to touch few. An entry keeps its
-// seat until the page is split, and its row's cell says which that is. Only the short list of seats is kept sorted.
+// slot until the page is split, and its row's cell says which that is. Only the short list of slots is kept sorted.
 type page struct {
-	// pageSlots has the seats of the rows, by key. A row's place in it is its rank.
+	// pageSlots has the slots of the rows, by key. A row's place in it is its rank.
 	pageSlots [pageRows]byte
 	rows      int
 	taken     uint64
@@ -28,7 +28,7 @@ type page struct {
 	entries [pageRows]entry
 }
 
-// pageSlot returns the row's seat, counted through all the pages of its order.
+// pageSlot returns the row's slot, counted through all the pages of its order.
 func (c cell) pageSlot() uint32 { return binary.LittleEndian.Uint32(c[pageSlotAt:]) }
 
 func (p *page) begin(from []byte) {
@@ -69,7 +69,7 @@ func (p *page) search(key []byte) int {
 	return low
 }
 
-// insert needs a free seat. It does not write to the cells of a frozen layer, from which nothing is removed.
+// insert needs a free slot. It does not write to the cells of a frozen layer, from which nothing is removed.
 func (p *page) insert(rank int, id rowID) {
 	c := p.table.cell(id)
 	if common := p.from[:1+p.skipped]; !bytes.HasPrefix(c.key(), common) {

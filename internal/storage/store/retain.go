@@ -7,21 +7,21 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A carriage is the rows that a checkpoint carries over to the next layer, instead of writing them to their tables.
+// retainedRows are the rows that a checkpoint keeps in memory, in the next layer, instead of writing them to their tables.
 //
 // The problem: most rows change or go within seconds of their arrival, and then stay as they are. A checkpoint that
 // wrote them all would write each journal twice, and each timer with its tombstone, and compactions would have to
 // merge the copies. Rows that reach their table only once, in order, never need to be merged.
 //
-// The invariant: the files still have the whole state at the checkpoint's position. The carried rows are there as
+// The invariant: the files still have the whole state at the checkpoint's position. The retained rows are there as
 // one write set, which Open applies. They are in memory for as long as that is so, so no read looks for them on the disk.
 //
 //  1. Checkpoint.Write sets aside the rows that are young for their table; see lifespans.go.
 //  2. It writes them unsorted into files of their own, which replace those of the checkpoint before.
-//  3. Store.Carry copies those that have not been written since into the active layer.
+//  3. Store.Retain copies those that have not been written since into the active layer.
 type retainedRows struct {
 	rows []entry
-	// room is how many more bytes may be carried.
+	// room is how many more bytes may be retained.
 	room int
 }
 
@@ -67,7 +67,7 @@ func (k *retainedRows) write(parts *ingestWriter, from *layer) {
 	}
 }
 
-// loadRetainedRows puts the rows that the last checkpoint carried into the active layer.
+// loadRetainedRows puts the rows that the last checkpoint retained into the active layer.
 func (s *Store) loadRetainedRows() error {
 	it, err := s.disk.db.NewIter(&pebble.IterOptions{LowerBound: retainedSpan.Start, UpperBound: positionKey})
 	if err != nil {

@@ -38,10 +38,10 @@ func TestJournalsReachTheirTableOnlyOnceTheyHaveEnded(t *testing.T) {
 	require.Len(t, sizes, 1)
 	require.Greater(t, sizes[950], 9000)
 	require.Empty(t, s.rowsOnDisk(t, timers))
-	require.Equal(t, map[int]int{56: 12_000}, s.rowsOnDisk(t, starts), "rows that never change are not carried")
+	require.Equal(t, map[int]int{56: 12_000}, s.rowsOnDisk(t, starts), "rows that never change are not retained")
 }
 
-func TestCarriedRowsSurviveALossOfPower(t *testing.T) {
+func TestRetainedRowsSurviveALossOfPower(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := retaining(t, fs)
 	want, err := s.Digest()()
@@ -70,7 +70,7 @@ func TestWhatIsOnTheDiskDoesNotDependOnTheSeedOfTheHash(t *testing.T) {
 	require.Equal(t, written(), written())
 }
 
-func TestNothingIsCarriedOnceTheWritesStop(t *testing.T) {
+func TestNothingIsRetainedOnceTheWritesStop(t *testing.T) {
 	s := retaining(t, vfs.NewMem())
 	require.NotZero(t, s.DirtyBytes())
 	checkpoint(t, s.Store)
@@ -79,7 +79,7 @@ func TestNothingIsCarriedOnceTheWritesStop(t *testing.T) {
 	require.Equal(t, map[int]int{}, s.rowsOnDisk(t, lastTable))
 }
 
-func TestAForkCarriesNothing(t *testing.T) {
+func TestAForkRetainsNothing(t *testing.T) {
 	fs := vfs.NewMem()
 	s := retaining(t, fs)
 	for n := range 1000 {
