@@ -142,8 +142,8 @@ But the main job gives its publications ids, as any careful client does. So the 
 |---|---|
 | Sending at admission, and the two halves | `shardhost/shortcuts.go` and `outbox_sender.go`; a hook in `raft/replica/leader.go` |
 | Joining the halves, and never refusing after an early offer | `transport/router/router.go`, `answers.go` and `shortcuts.go` |
-| Replies that wait for a grant | `shard/outbox/hold.go` and `shardhost/held_replies.go` |
-| The mailbox | `shard/messages/mailbox.go`, `subscription.go`, `offer.go` and `buffer.go` |
-| The instance | `shard/messages/wait.go` and `taking.go`, `shard/families/queue.go`, `shard/jobs/jobs.go` and `shardhost/reads.go` |
+| Replies that wait for a grant | `shard/outbox/reply_barrier.go` and `shardhost/held_replies.go` |
+| The mailbox | `shard/messages/correlation_buffer.go`, `subscription.go`, `offer.go` and `buffer.go` |
+| The instance | `shard/messages/wait.go` and `taking.go`, `shard/calltrees/queue.go`, `shard/jobs/jobs.go` and `shardhost/reads.go` |
 | Accepted losses | `shard/messages/loss.go`, `lost_deliveries.go` and `lost_takings.go` |
 | Formats, under a new cluster version | `message.proto`, `shard.proto` and `wire.proto` |

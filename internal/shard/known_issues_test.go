@@ -9,7 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/calltrees"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -93,7 +93,7 @@ func TestSignalsThatOutrunAnInstanceAreRefusedOrArriveInTime(t *testing.T) {
 
 // The instance waits for a shard that is down. Only a refusal of the name, which would stop its other subscribers, or a loss could bound these.
 func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
-	const signals = families.MaxQueued + 100
+	const signals = calltrees.MaxQueued + 100
 	c := newDayLongCluster(t)
 	c.deploy("p", listensInALoop+"\ntake: receiveTask; message m k3\nstart -> take")
 	key := c.must("r", "k1", start("p", "", nil))
@@ -112,7 +112,7 @@ func TestTheSignalsThatQueueAtAnInstanceAreBounded(t *testing.T) {
 	require.LessOrEqual(t, queued, len(accepted), knownissue.Worse)
 	c.settle()
 	require.Equal(t, accepted, c.signalsReceivedBy(key))
-	knownissue.Expect(t, "queued-signals-unbounded", `is not less than or equal to "1024"`, func(t testing.TB) { require.LessOrEqual(t, queued, families.MaxQueued) })
+	knownissue.Expect(t, "queued-signals-unbounded", `is not less than or equal to "1024"`, func(t testing.TB) { require.LessOrEqual(t, queued, calltrees.MaxQueued) })
 }
 
 // acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/calltrees"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
@@ -50,7 +50,7 @@ func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	c.now += 20 * state.Second
 	c.commit(c.home(key), work(1, 0, 0))
-	c.now += families.PreemptionTimeout
+	c.now += calltrees.PreemptionTimeout
 	c.commit(c.home(key), work(1, 0, 0))
 	for n := 0; c.describe(key).Summary.State == api.State_ACTIVE; n++ {
 		require.Less(t, n, 10)
@@ -206,7 +206,7 @@ func (c *cluster) settleWithoutMessages() {
 
 // passWithoutMessages lets a timer fall due, and then lose its patience.
 func (c *cluster) passWithoutMessages(span int64) {
-	for _, span := range []int64{span, families.PreemptionTimeout} {
+	for _, span := range []int64{span, calltrees.PreemptionTimeout} {
 		c.now += span
 		c.settleWithoutMessages()
 	}

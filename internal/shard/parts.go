@@ -3,9 +3,9 @@ package shard
 import (
 	"github.com/millrace-io/millrace/internal/shard/batches"
 	"github.com/millrace-io/millrace/internal/shard/calls"
+	"github.com/millrace-io/millrace/internal/shard/calltrees"
 	"github.com/millrace-io/millrace/internal/shard/documents"
 	"github.com/millrace-io/millrace/internal/shard/erasure"
-	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/jobs"
 	"github.com/millrace-io/millrace/internal/shard/keptid"
@@ -27,8 +27,8 @@ type parts struct {
 	models             *instances.Models
 	changes            *instances.ChangeLog
 	instances          instances.Table
-	callTrees          families.Table
-	bindings           families.Bindings
+	callTrees          calltrees.Table
+	bindings           calltrees.Bindings
 	jobs               jobs.Queues
 	starts             starts.Table
 	startEvents        starts.Events
@@ -57,8 +57,8 @@ func (s *Shard) connectParts() {
 	s.outbox = outbox.Outbox{State: all, Barriers: &s.barriers}
 	s.keptIDs = keptid.Table{State: all, Outbox: &s.outbox, ForgetLastTaken: s.correlationBuffers.DeleteLastTaken}
 	s.instances = instances.NewTable(s.models, s.changes, s.Config.CacheBytes, s.afterStep)
-	s.callTrees = families.Table{State: all, Instances: &s.instances, Barriers: &s.barriers, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers, Timers: &s.timers}
-	s.bindings = families.Bindings{State: all, Models: s.models, CallTrees: &s.callTrees}
+	s.callTrees = calltrees.Table{State: all, Instances: &s.instances, Barriers: &s.barriers, Bindings: &s.bindings, Taker: dispatcher{s}, Alarms: &s.timers, Timers: &s.timers}
+	s.bindings = calltrees.Bindings{State: all, Models: s.models, CallTrees: &s.callTrees}
 	s.jobs = jobs.Queues{State: all}
 	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances, Barriers: &s.barriers}
 	s.startEvents = starts.Events{State: all, Models: s.models}

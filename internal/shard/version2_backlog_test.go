@@ -8,7 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/calltrees"
 )
 
 // queueAsVersion2 queues a request at a suspended instance without this version's checks.
@@ -18,7 +18,7 @@ func (c *cluster) queueAsVersion2(key uint64, id string, req *api.Request) {
 	r.Begin(c.now, c.now)
 	i := r.instances.Get(key)
 	in := &record.Input{Instance: key, At: c.now, Request: c.command(id, "", req), Journalled: true, Causal: r.Causal.Released().Record()}
-	_, what, variables := families.DescribeInput(in)
+	_, what, variables := calltrees.DescribeInput(in)
 	r.instances.Record(i, r.Runner.NoteQueued(i.Instance, process.Cause{Time: c.now, RequestID: id}, what, variables))
 	r.callTrees.Collect(i.Instance, in)
 	r.Commit()

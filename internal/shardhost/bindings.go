@@ -9,7 +9,7 @@ func (h *Host) Preface() []byte {
 	return command
 }
 
-// A bindingResolver logs the answers to the bindings that the shard's runs wait for; see shard/families/binding.go.
+// A bindingResolver logs the answers to the bindings that the shard's runs wait for; see shard/calltrees/binding.go.
 type bindingResolver struct {
 	leader *leaderState
 	// busy has the bindings that are being looked up or logged.

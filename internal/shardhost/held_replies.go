@@ -12,7 +12,7 @@ import (
 // barrierTimeout is how long one attempt waits for a hold. A router that still wants the answer asks again.
 const barrierTimeout = 2 * time.Second
 
-// pendingReplies keeps the replies that wait for holds; see shard/outbox/hold.go.
+// pendingReplies keeps the replies that wait for holds; see shard/outbox/reply_barrier.go.
 //
 // A hold is in the shard's rows. Only the waiting replies are kept here, and a caller whose reply is dropped
 // repeats its request and meets the same hold.

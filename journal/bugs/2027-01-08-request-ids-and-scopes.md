@@ -5,7 +5,7 @@ And a `worker:` token that reused an id with other content, after its job had en
 
 **Cause.** A request's tenants are part of its fingerprint, so that no other tenant can get its answer. And an ended job no longer has the type by which a worker's token is judged.
 
-**Fix.** A caller was judged by the job or the instance, and a request id outlasts both. So what is kept of an id now says whose it is (`internal/shard/instances/receipts.go`).
+**Fix.** A caller was judged by the job or the instance, and a request id outlasts both. So what is kept of an id now says whose it is (`internal/shard/instances/dedup.go`).
 It belongs to its instance's tenant, which its row names once it has left the journal, and the fingerprint of a request to a key leaves the tenants out.
 If the caller has a name, 20 bits of the fingerprint depend on that alone, and a caller that they match is told of the reuse. Storing the job's type would have made every step larger, and would not have helped clerks.
 

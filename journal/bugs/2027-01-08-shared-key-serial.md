@@ -4,7 +4,7 @@
 
 **Cause.** A mailbox has one offer in flight for each process, so each instance costs a round trip of commits.
 
-**Fix.** Up to 33 offers go out together, while all their messages are unacknowledged (`shard/messages/beside.go`). None of those was sent after another's acknowledgement, so any order keeps P2. The 200 messages now take 0.1 s either way.
+**Fix.** Up to 33 offers go out together, while all their messages are unacknowledged (`shard/messages/pipelining.go`). None of those was sent after another's acknowledgement, so any order keeps P2. The 200 messages now take 0.1 s either way.
 Beside 3,000 shipments a second on a busy machine, one key now took 336 messages a second, against 536 with a key each. `bench mixed` has shown no gain yet. In `bench mixed --rate 2500` on three shared cores of a busy machine, a publication's p99 was 118, 72 and 68 ms before, and 68, 78 and 104 ms after. Its busy keys were the limit at 4,000 a second, which has not been run again.
 
 The first attempt did that for every wait. The guarantees allow it, but ten seeds of the storms showed loops that took their messages out of the order in which they were stored, and two showed a wait that never got the message it had passed.

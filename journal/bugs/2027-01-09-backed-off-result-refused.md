@@ -8,6 +8,6 @@
 
 **Fix.** A result is queued for each job that accepts one.
 
-**Test.** `TestASuspendedInstanceQueuesTheResultOfAJobInBackOff` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspendedInstanceQueuesTheResultOfAJobInBackOff` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

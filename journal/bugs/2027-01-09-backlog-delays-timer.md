@@ -6,4 +6,4 @@ Since cluster version 4 a suspension leaves no backlog. One still builds up whil
 
 **Still open.** No design keeps both promises; see [the proof](../2027-01-09-only-silence-is-passed.md#the-conflict-with-the-5-s-of-a-timer).
 
-**Test.** `TestADeadlineBehindALongBacklogIsOnTime` in `internal/shard/patience_test.go` is expected to fail. It owes an instance 200 messages after an outage, with 100 ms for each envelope.
+**Test.** `TestADeadlineBehindALongBacklogIsOnTime` in `internal/shard/preemption_test.go` is expected to fail. It owes an instance 200 messages after an outage, with 100 ms for each envelope.

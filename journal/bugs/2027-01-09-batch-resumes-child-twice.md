@@ -8,6 +8,6 @@
 
 **Fix.** The child keeps a mark of it.
 
-**Test.** `TestABatchResumesAChildOnlyOnce` in `internal/shard/patience_test.go`.
+**Test.** `TestABatchResumesAChildOnlyOnce` in `internal/shard/preemption_test.go`.
 
 **Cost.** A small row for each such child.

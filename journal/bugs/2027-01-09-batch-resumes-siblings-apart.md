@@ -8,6 +8,6 @@
 
 **Fix.** It begins at the top of the family.
 
-**Test.** `TestABatchResumesSiblingsTogether` in `internal/shard/patience_test.go`.
+**Test.** `TestABatchResumesSiblingsTogether` in `internal/shard/preemption_test.go`.
 
 **Cost.** Each member is loaded once more.

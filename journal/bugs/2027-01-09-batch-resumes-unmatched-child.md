@@ -8,6 +8,6 @@
 
 **Fix.** Such a turn looks for the signal in the member's journal, a slice at a time. The first fix brought no turn forward with that filter, so a parent's deadline could pass the result that its child had queued.
 
-**Test.** `TestABatchForASignalResumesOnlyWhatItsSearchHasFound` and `TestABatchForASignalResumesAFamilyTogether` in `internal/shard/patience_test.go`.
+**Test.** `TestABatchForASignalResumesOnlyWhatItsSearchHasFound` and `TestABatchForASignalResumesAFamilyTogether` in `internal/shard/preemption_test.go`.
 
 **Cost.** The family waits while those journals are read.

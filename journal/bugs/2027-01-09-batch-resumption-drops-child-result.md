@@ -8,6 +8,6 @@
 
 **Fix.** A resumption brings the turns of the children in its family forward, ahead of all that family's inputs. Each is still judged by the filter.
 
-**Test.** `TestABatchResumesTheMembersOfAFamilyTogether` in `internal/shard/patience_test.go`.
+**Test.** `TestABatchResumesTheMembersOfAFamilyTogether` in `internal/shard/preemption_test.go`.
 
 **Cost.** Each such child is loaded once more. Two separate batches are still not ordered.

@@ -6,8 +6,8 @@
 
 **Cause.** Each process gets an offer of its own, and the family took them as they arrived.
 
-**Fix.** The members of a family take a message in the order of their ages. The mailbox withholds the younger one's offer (`messages/elders.go`), and the family lets an older member's claim block it.
+**Fix.** The members of a family take a message in the order of their ages. The mailbox withholds the younger one's offer (`messages/call_tree_order.go`), and the family lets an older member's claim block it.
 
-**Test.** `TestAParentTakesAMessageBeforeItsChild` in `internal/shard/patience_test.go`.
+**Test.** `TestAParentTakesAMessageBeforeItsChild` in `internal/shard/preemption_test.go`.
 
 **Cost.** A message for two members takes two round trips.

@@ -6,7 +6,7 @@
 
 **Cause.** A suspended instance queued every result, even when it was terminating.
 
-**Fix.** A terminating instance can enter no element, so it takes its backlog and all later inputs at once (`internal/shard/families/backlog.go`). Its listeners' jobs are still not handed out while it is suspended.
+**Fix.** A terminating instance can enter no element, so it takes its backlog and all later inputs at once (`internal/shard/calltrees/backlog.go`). Its listeners' jobs are still not handed out while it is suspended.
 
 **Test.** `TestACancellationDoesNotWaitForTheResumptionToTakeAListenersResult` in `internal/shard/resumption_test.go` fails without the fix. `TestShardsActLikeOneMachine` expected such results at the time of the resumption, and now expects them at their own.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The copies of one signal go by the ages of their members.
 
-**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`.
+**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It does now. A row from format 3 still serves any process.
 
-**Test.** `TestAPassedWaitLeavesOnlyItsMessagesToTheNextWaitOfItsProcess` in `internal/shard/patience_test.go`.
+**Test.** `TestAPassedWaitLeavesOnlyItsMessagesToTheNextWaitOfItsProcess` in `internal/shard/preemption_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is also kept if a child in its family has.
 
-**Test.** `TestAChildsQueuedResultDoesNotUndoAWriteToItsParent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAChildsQueuedResultDoesNotUndoAWriteToItsParent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** Those writes count towards the 4 MiB of a backlog. A result still comes after the write if the parent is resumed first and alone, or if the child is spread, since it reaches the parent only then.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a scope stays open until its event has happened after the resumption.
 
-**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

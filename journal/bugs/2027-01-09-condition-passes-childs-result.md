@@ -8,6 +8,6 @@
 
 **Fix.** The work and the inputs of the family's other suspended members count too. A repaired token also waits for them before it ends a child.
 
-**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`.
+**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`.
 
 **Cost.** Such a request loads up to 64 members.

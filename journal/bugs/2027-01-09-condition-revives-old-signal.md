@@ -8,6 +8,6 @@
 
 **Fix.** Its [origin](../2027-01-09-origins-of-tokens.md) joins those of the wait and the write, also across a pause. The same holds for a message that is sent to an open wait. A token that may turn away from an inclusive join leaves its origin there.
 
-**Test.** `TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor` and `TestAQueuedMessageDoesNotTakeARepairedTokenBackInTime` in `internal/shard/origins_test.go`.
+**Test.** `TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor` and `TestAQueuedMessageDoesNotTakeARepairedTokenBackInTime` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** A small row for each conditional wait that opens late, and for each such join.

@@ -8,6 +8,6 @@
 
 **Fix.** A family lists those too, and any member's turn fires the earliest first.
 
-**Test.** `TestTheOverdueTimersOfAFamilyFireInOrder` in `internal/shard/patience_test.go`.
+**Test.** `TestTheOverdueTimersOfAFamilyFireInOrder` in `internal/shard/preemption_test.go`.
 
 **Cost.** One more row for each overdue timer of a family with calls.

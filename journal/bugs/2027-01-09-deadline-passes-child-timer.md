@@ -6,8 +6,8 @@
 
 **Cause.** Each process has its own queue of timers, and only the timers of one instance were put in order.
 
-**Fix.** A family that can have several members lists its timers, and a timer first fires those that are listed before it (`timers/family.go`). Timers from before the upgrade are [listed with their family](2027-01-09-old-backup-deadline-passes-child.md).
+**Fix.** A family that can have several members lists its timers, and a timer first fires those that are listed before it (`timers/call_tree.go`). Timers from before the upgrade are [listed with their family](2027-01-09-old-backup-deadline-passes-child.md).
 
-**Test.** `TestADeadlineDoesNotPassAnEarlierTimerOfItsChild` in `internal/shard/patience_test.go`.
+**Test.** `TestADeadlineDoesNotPassAnEarlierTimerOfItsChild` in `internal/shard/preemption_test.go`.
 
 **Cost.** One more row for each timer of a child, or of a model with a call activity. The sweep loads each instance that has a timer once.

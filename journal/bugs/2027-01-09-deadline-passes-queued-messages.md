@@ -8,6 +8,6 @@
 
 **Fix.** [Only silence is passed](../2027-01-09-only-silence-is-passed.md).
 
-**Test.** `TestADeadlineDoesNotPassAMailboxThatAnswers` in `internal/shard/patience_test.go`.
+**Test.** `TestADeadlineDoesNotPassAMailboxThatAnswers` in `internal/shard/preemption_test.go`.
 
 **Cost.** Such a timer can be more than 5 s late. See that entry.

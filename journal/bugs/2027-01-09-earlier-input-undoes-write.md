@@ -8,6 +8,6 @@
 
 **Fix.** [Early writes](../2027-01-09-early-writes.md) take their places in the backlog, whichever step made them.
 
-**Test.** `TestAVariableEndsWithTheWriteThatWasAcknowledgedLast` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAVariableEndsWithTheWriteThatWasAcknowledgedLast` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** See that entry.

@@ -8,6 +8,6 @@
 
 **Fix.** Such an event has the origin of its own write.
 
-**Test.** `TestAnEventThatTheEndOfItsScopeBringsForwardCountsFromItsWrite` in `internal/shard/origins_test.go`.
+**Test.** `TestAnEventThatTheEndOfItsScopeBringsForwardCountsFromItsWrite` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The end counts those too. So does any later step of a token that comes after the operator's write, as one behind an earlier message does. See [the rule](../2027-01-09-early-writes.md).
 
-**Test.** `TestAChildThatItsResumptionEndsReturnsWhatItHasComputed` and `TestWhatAMovedTokenComputesBehindAnEarlierMessageIsKept` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAChildThatItsResumptionEndsReturnsWhatItHasComputed` and `TestWhatAMovedTokenComputesBehindAnEarlierMessageIsKept` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

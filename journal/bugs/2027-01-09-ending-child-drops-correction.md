@@ -8,6 +8,6 @@
 
 **Fix.** An instance restores the [early writes](../2027-01-09-early-writes.md) that are left just before it ends.
 
-**Test.** `TestAChildThatAnEarlierResultEndsReturnsWhatWasSetSince` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAChildThatAnEarlierResultEndsReturnsWhatWasSetSince` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An earlier input compares with the value as of its own time, and leaves its value as the one before the [early write](../2027-01-09-early-writes.md). A write that then changes nothing causes no event.
 
-**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is checked with the variables that the inputs before it carry.
 
-**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** What those inputs would compute is not known then, and over 256 of them are not read.

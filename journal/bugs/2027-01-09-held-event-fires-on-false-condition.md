@@ -9,6 +9,6 @@
 **Fix.** If the resumed run changes a variable of a held event whose condition was still true, that is checked again (`internal/process/suspended_conditions.go`).
 The independent check of e551efc2 showed that this took back the event of a later write, so it goes only for the events of one write.
 
-**Test.** Six stories of `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`. "An event makes the next one's condition false" fails without the fix, and "an event does not take back that of a later write" fails at e551efc2.
+**Test.** Six stories of `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`. "An event makes the next one's condition false" fails without the fix, and "an event does not take back that of a later write" fails at e551efc2.
 
 **Cost.** One more evaluation and event for such a wait.

@@ -7,7 +7,7 @@
 **Cause.** A parked wait becomes unconfirmed at the resumption, and an unconfirmed wait blocks only the inputs of its own item.
 
 **Fix.** At first, a parked wait blocked all the inputs of its instance. That went only for 64 waits, because each input looked at them all, and it caused [another bug](2027-01-09-resumed-item-waits-for-others-shard.md).
-The waits are now listed by the age of their messages, and an input looks at the oldest (`internal/shard/families/resumed_waits.go`).
+The waits are now listed by the age of their messages, and an input looks at the oldest (`internal/shard/calltrees/resumed_waits.go`).
 
 The independent check of c7322c62 found that items which share a key then took three to five messages a second, as 954f2048 did for its first 64 waits. The others stayed listed for a message that one had taken, until their next answer.
 One of them now asks again at once, and the rest block nothing meanwhile (`TestResumedItemsThatShareKeysTakeTheirMessagesInOrderWithoutAPause`).

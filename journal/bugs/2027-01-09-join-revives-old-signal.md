@@ -8,6 +8,6 @@
 
 **Fix.** [A token's time never goes back](../2027-01-09-origins-of-tokens.md).
 
-**Test.** `TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor` in `internal/shard/origins_test.go`.
+**Test.** `TestAWaitCountsFromTheLastThingThatItsTokenHasWaitedFor` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** See that entry.

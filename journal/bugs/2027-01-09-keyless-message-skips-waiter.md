@@ -8,6 +8,6 @@
 
 **Fix.** It compares instances only once the delivery names one.
 
-**Test.** `TestAMessageWithoutAKeyBothStartsAProcessAndReachesAnother` in `internal/shard/past_test.go`.
+**Test.** `TestAMessageWithoutAKeyBothStartsAProcessAndReachesAnother` in `internal/shard/causal_history_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A referral is deleted only once that slot says that it has forgotten the id.
 
-**Test.** `TestTheIDOfAReferredMessageLastsAsLongAsItsInstance` in `internal/shard/origins_test.go`.
+**Test.** `TestTheIDOfAReferredMessageLastsAsLongAsItsInstance` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** One envelope for each referred message in each dedup window in which its id is kept.

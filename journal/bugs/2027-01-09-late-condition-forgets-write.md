@@ -13,7 +13,7 @@ The time of the variable's last write would not do: with `n > 5`, writes of 6 an
 
 **Open up to cluster version 3.** That share is too small for a costly condition, or in a short step. The last case of `TestAConditionThatALongRunMakesTrueCountsFromThatRun` was expected to fail.
 
-**Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` and `TestALateTokenPassesAConditionWhenThatFirstHeld` in `internal/shard/origins_test.go`. The random test no longer excuses the case.
+**Test.** `TestAWaitBehindALateConditionCountsFromTheWriteThatMadeItTrue` and `TestALateTokenPassesAConditionWhenThatFirstHeld` in `internal/shard/token_contexts_test.go`. The random test no longer excuses the case.
 
 **Cost.** Two evaluations for each condition that watches a write, and one small row when its truth changes. Models without conditional events pay nothing. A condition that needs a local variable of an element that has yet to begin counts from the last write.
 A token keeps its own time if the write came before the upgrade, and spans before the last eight count as one.

@@ -8,6 +8,6 @@
 
 **Fix.** A collected or queued signal reaches only the waits that count from before it.
 
-**Test.** `TestALaterWaitDoesNotShareTheSignalThatALateOneCollects` in `internal/shard/origins_test.go`.
+**Test.** `TestALaterWaitDoesNotShareTheSignalThatALateOneCollects` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Every check sees an [early write's](../2027-01-09-early-writes.md) variable as of its token's time, and is made again in that write's turn.
 
-**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** An early write also stores the former value of a watched variable.

@@ -13,4 +13,4 @@ So the envelope that opens the wait needs n bits, and an outage lets n grow with
 
 **Ended** by [one time for the cluster](../2027-01-10-one-time.md). A signal carries the time at which its name's shard logged it, and a past notes the latest such time of its unlisted signals. A wait passes over a signal of those names that was sent by then, and caused no later than the wait. Such a signal either caused the wait or preceded its cause, so P3 does not owe it. The proof above assumed that it was owed.
 
-**Test.** `TestASignalDoesNotReachAWaitAtTheEndOfItsOwnLongChain` in `internal/shard/past_test.go` fails on `a46fcb10`.
+**Test.** `TestASignalDoesNotReachAWaitAtTheEndOfItsOwnLongChain` in `internal/shard/causal_history_test.go` fails on `a46fcb10`.

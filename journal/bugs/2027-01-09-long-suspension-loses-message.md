@@ -10,7 +10,7 @@
 
 **Open up to cluster version 3.** A key is not foreseen if it comes from a published message, a decision, the clock or a random number, or belongs to a child that has yet to start, or to a caller outside the family or over eight calls up. An instance with over 256 elements and waits, or 256 KiB, is not rehearsed. Nor does one that was suspended before the upgrade pin anything. This cannot be mended in general: a key that depends on the time of the resumption may be any, so every shard would have to keep every message of that name for as long as one forgotten instance is suspended. That fills other instances' disks, or gets their messages refused.
 
-**Test.** `TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen` in `internal/shard/origins_test.go`. Its last key, which a published message brings, was expected to fail.
+**Test.** `TestASuspensionThatOutlastsTheDedupWindowLosesNoMessageUnseen` in `internal/shard/token_contexts_test.go`. Its last key, which a published message brings, was expected to fail.
 
 **Cost.** A suspended instance is loaded and rehearsed twice in each dedup window, and sends one envelope for each of up to 64 mailboxes. Those keep the messages that its process has not had.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The hashes of the variables and their values are counted in 256 buckets, and each change of a watched variable has a row of its own (`families/pending_writes.go`). A row for each hash would let one request write 200,000 rows.
 
-**Test.** `TestAResumptionIsLinearInTheEarlyWrites` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAResumptionIsLinearInTheEarlyWrites` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** A bucket still grows by one entry for every 256 distinct values, up to the 4 MiB that a backlog takes.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the time of its place. Its claim to expired messages still begins at the migration, since another instance of its former process may have had those.
 
-**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`.
+**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps that list too (`internal/shard/messages/wait.go`).
 
-**Test.** `TestAMigratedWaitDoesNotTakeTheMessageThatCausedIt` in `internal/shard/past_test.go` fails without the fix.
+**Test.** `TestAMigratedWaitDoesNotTakeTheMessageThatCausedIt` in `internal/shard/causal_history_test.go` fails without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An inherited claim is only a claim to messages. The run counts from the wait's own cause.
 
-**Test.** `TestAPassedWaitLeavesOnlyItsMessagesToTheNextWaitOfItsProcess` in `internal/shard/patience_test.go`.
+**Test.** `TestAPassedWaitLeavesOnlyItsMessagesToTheNextWaitOfItsProcess` in `internal/shard/preemption_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** See [repair-passes-second-correction](2027-01-09-repair-passes-second-correction.md). The same rule covers a modification.
 
-**Test.** `TestAWatchedVariableIsWrittenAtOnce` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAWatchedVariableIsWrittenAtOnce` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

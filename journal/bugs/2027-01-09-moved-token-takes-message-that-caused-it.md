@@ -6,7 +6,7 @@
 
 **Cause.** Leaving a wait prolongs the messages that were alive while it was open. The first wait counts from the time of the message, and only its own past kept that out. The wait that a modification opens has another past.
 
-**Fix.** An instance's stays keep the past of their waits, also through a migration, and prolong no message in it (`internal/shard/messages/extension.go`).
+**Fix.** An instance's stays keep the past of their waits, also through a migration, and prolong no message in it (`internal/shard/messages/ttl_extension.go`).
 
 **Test.** `TestRepairsDoNotReviveTheMessageThatHasLedToAWait` in `internal/shard/resumption_test.go` fails without the fix.
 

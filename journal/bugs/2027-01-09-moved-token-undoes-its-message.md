@@ -8,6 +8,6 @@
 
 **Fix.** Only a variable that an operator's request has set is restored. See [the rule](../2027-01-09-early-writes.md).
 
-**Test.** `TestAMovedTokenDoesNotUndoTheMessageThatItTakes` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAMovedTokenDoesNotUndoTheMessageThatItTakes` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

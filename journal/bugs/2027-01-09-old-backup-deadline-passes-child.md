@@ -11,6 +11,6 @@
 **Fix.** The upgrade of an old family lists the timers of all its members, and a timer stays due until that has ended. Each try gives the upgrade a turn. The sweep and the limit of 64 are gone.
 A family whose first instance has been erased or set aside used to begin its upgrade again at every input. It now keeps the mark on the highest member that is left.
 
-**Tests.** `TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed` in `internal/shard/patience_test.go`, and those of old families in `internal/shard/hidden_timer_test.go`.
+**Tests.** `TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed` in `internal/shard/preemption_test.go`, and those of old families in `internal/shard/hidden_timer_test.go`.
 
 **Cost.** An old family's first timer takes one more batch, unless the sweep of upgrades or an input has come first.

@@ -6,7 +6,7 @@
 
 **Cause.** That release kept only requests to set variables as [early writes](../2027-01-09-early-writes.md), so it has this fault itself. Its backlog does not say that the modification happened.
 
-**Fix.** The resumption of a suspension that began before the upgrade finds those writes in the journal, and makes early writes of their present values (`internal/shard/families/old_modifications.go`).
+**Fix.** The resumption of a suspension that began before the upgrade finds those writes in the journal, and makes early writes of their present values (`internal/shard/calltrees/old_modifications.go`).
 A modification's own variables can be told from those that its elements compute, because they come before the placement of its last token.
 
 a8ade860 kept only the values that still stood. Its independent check showed that this lost what an activated script had computed from one.

@@ -6,7 +6,7 @@
 
 **Cause.** That release deleted a signal's id after the window, and never recorded whom the signal had reached. Only the journals of those instances have a trace.
 
-**Fix.** After the conversion to format 4, a sweep reads each shard's journals and reports the ids to the shards of their names (`signals/recall.go`).
+**Fix.** After the conversion to format 4, a sweep reads each shard's journals and reports the ids to the shards of their names (`signals/id_recovery.go`).
 Giving the remaining broadcasts a reach of all instances would have been shorter, but helps only the signals of the last dedup window.
 
 **What is gone.** A journal lacks the key of a signal that came during an outage, and large variables that changed nothing.

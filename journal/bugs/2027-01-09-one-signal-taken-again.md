@@ -8,6 +8,6 @@
 
 **Fix.** [A cause names its past](../2027-01-09-a-cause-names-its-past.md).
 
-**Test.** `TestEachSignalEndsOneCallOfALoop` in `internal/shard/past_test.go`.
+**Test.** `TestEachSignalEndsOneCallOfALoop` in `internal/shard/causal_history_test.go`.
 
 **Cost.** See that entry.

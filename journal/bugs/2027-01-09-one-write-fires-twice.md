@@ -8,6 +8,6 @@
 
 **Fix.** It leaves a non-interrupting event to the turn of the write that causes it.
 
-**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`.
+**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A subscription carries the serial of its cause, and a message that of its storing.
 
-**Test.** `TestAWaitBehindAQueuedResultGetsOnlyTheMessagesSinceThat` in `internal/shard/past_test.go`.
+**Test.** `TestAWaitBehindAQueuedResultGetsOnlyTheMessagesSinceThat` in `internal/shard/causal_history_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An effective time is a moment with a serial, which a sandbox stores with messages, waits and envelopes.
 
-**Test.** `TestAWaitBehindABufferedMessageGetsNoSignalFromBeforeItsCauses` in `internal/shard/past_test.go`.
+**Test.** `TestAWaitBehindABufferedMessageGetsNoSignalFromBeforeItsCauses` in `internal/shard/causal_history_test.go`.
 
 **Cost.** None.

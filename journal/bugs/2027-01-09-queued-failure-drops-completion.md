@@ -8,6 +8,6 @@
 
 **Fix.** A last failure does too, so later results get 404.
 
-**Test.** `TestAQueuedFailureUndoesNothingThatCameAfterIt` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAQueuedFailureUndoesNothingThatCameAfterIt` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

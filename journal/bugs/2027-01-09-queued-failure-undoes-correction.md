@@ -8,6 +8,6 @@
 
 **Fix.** The write's turn finds its scopes again, from the element that the request named.
 
-**Test.** `TestTheVariablesOfAQueuedFailureDoNotHideALaterWrite` in `internal/shard/early_writes_test.go`.
+**Test.** `TestTheVariablesOfAQueuedFailureDoNotHideALaterWrite` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** The outer scope keeps the value too.

@@ -8,6 +8,6 @@
 
 **Fix.** Retries are too.
 
-**Test.** `TestAQueuedFailureUndoesNothingThatCameAfterIt` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAQueuedFailureUndoesNothingThatCameAfterIt` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

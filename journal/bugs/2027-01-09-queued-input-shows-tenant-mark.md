@@ -8,6 +8,6 @@
 
 **Fix.** The description has the bare name. Events that are stored already keep theirs.
 
-**Test.** `TestAQueuedSignalIsDescribedByItsBareName` in `internal/shard/families`.
+**Test.** `TestAQueuedSignalIsDescribedByItsBareName` in `internal/shard/calltrees`.
 
 **Cost.** None.

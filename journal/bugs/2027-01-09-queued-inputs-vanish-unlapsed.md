@@ -8,6 +8,6 @@
 
 **Fix.** It shows 65,536, which is more jobs than an instance can have, or as many as 256 MiB hold. One further `INPUT_LAPSED` then stands for all later inputs.
 
-**Test.** `TestEveryResultOfAWideInstanceIsShownAsLapsed` in `internal/shard/early_writes_test.go`.
+**Test.** `TestEveryResultOfAWideInstanceIsShownAsLapsed` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** That one step can be as large as the termination of the widest instance.

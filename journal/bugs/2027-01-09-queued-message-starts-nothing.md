@@ -8,6 +8,6 @@
 
 **Fix.** Every message's run counts from when it was stored, or from its wait's time if that is later.
 
-**Test.** `TestTheMessagesInLineForAnInstanceThatEndsStartTheNext` in `internal/shard/origins_test.go`.
+**Test.** `TestTheMessagesInLineForAnInstanceThatEndsStartTheNext` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** The next wait then needs a row for its lateness.

@@ -9,6 +9,6 @@ The second signal lapsed while the calls were under way, and that wait never got
 
 **Fix.** Any signal that finds no wait in its turn is given back, so a late wait collects it. A mark keeps it from counting the instance twice. Holding the backlog until the calls are settled was rejected, because the instance would then stop with any of their shards.
 
-**Test.** `TestAQueuedSignalReachesTheWaitBehindASpreadCall` in `internal/shard/origins_test.go`.
+**Test.** `TestAQueuedSignalReachesTheWaitBehindASpreadCall` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** The journal shows such a signal as lapsed, and then as received. Like any that a late wait collects, it must be less than an hour old.

@@ -8,6 +8,6 @@
 
 **Fix.** The id is noted at the write.
 
-**Test.** `TestALocalVariableOfARepairedElementStaysLocal` in `internal/shard/early_writes_test.go`.
+**Test.** `TestALocalVariableOfARepairedElementStaysLocal` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** No write is queued any more. Its conditions are checked at once, and only their events wait. See [the rule](../2027-01-09-early-writes.md).
 
-**Test.** `TestAWatchedVariableIsWrittenAtOnce` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAWatchedVariableIsWrittenAtOnce` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** The path of such an event sees the value that was set last during the suspension, and not the one that triggered it.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a variable that an operator's request has set is restored. See [the rule](../2027-01-09-early-writes.md).
 
-**Test.** `TestAResolvedScriptDoesNotUndoAQueuedResult` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAResolvedScriptDoesNotUndoAQueuedResult` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** A queued input can overwrite what a repaired script has computed, as at 41c8fb7b. That is the outcome of the repair first and the input second.

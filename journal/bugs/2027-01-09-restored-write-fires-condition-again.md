@@ -8,6 +8,6 @@
 
 **Fix.** [An early write](../2027-01-09-early-writes.md) leaves a variable alone that has the value of a later one.
 
-**Test.** `TestAResumptionDoesNotWriteWhatNoEarlierInputHasChanged` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAResumptionDoesNotWriteWhatNoEarlierInputHasChanged` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only if the element's job has failed since, which only a queued input can have caused.
 
-**Test.** `TestARestoredWriteLeavesTheInputThatALaterResolutionHasMapped` in `internal/shard/early_writes_test.go`.
+**Test.** `TestARestoredWriteLeavesTheInputThatALaterResolutionHasMapped` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

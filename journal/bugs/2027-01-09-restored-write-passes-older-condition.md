@@ -8,6 +8,6 @@
 
 **Fix.** The restoring of a write and all its checks are one step, as they are without a suspension.
 
-**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`.
+**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`.
 
 **Cost.** None.

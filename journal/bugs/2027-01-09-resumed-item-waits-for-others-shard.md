@@ -6,7 +6,7 @@
 
 **Cause.** A parked wait blocks all the inputs of its instance until its mailbox has answered, because its message may be the older one.
 
-**Fix.** A wait remembers the place of the offer that has parked it. The publication is acknowledged only after that, so whatever was queued earlier passes the wait without an answer (`internal/shard/families/resumed_waits.go`).
+**Fix.** A wait remembers the place of the offer that has parked it. The publication is acknowledged only after that, so whatever was queued earlier passes the wait without an answer (`internal/shard/calltrees/resumed_waits.go`).
 
 An input that came after the message still waits for its shard. It has to: the message must go first unless another instance has taken it, and only that shard knows. A wait that was unanswered at the suspension, or that a repair has opened since, counts from its cause.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The first wait really closes at the resumption, and the messages in line for it begin their time to live again then.
 
-**Fix.** A stay has two ends: the real one, and the time of its cause. A wait that counts from before the real end goes by the cause (`messages/extension.go`).
+**Fix.** A stay has two ends: the real one, and the time of its cause. A wait that counts from before the real end goes by the cause (`messages/ttl_extension.go`).
 
 Dating every departure at its cause would lose the messages of a loop with a job, which can go on only after the resumption. 676b87a1 extended a message without a time to live only behind another such, and a wait that a migration opens again then lost its messages.
 

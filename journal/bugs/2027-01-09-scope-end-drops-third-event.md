@@ -8,6 +8,6 @@
 
 **Fix.** The scope stays open while it has any.
 
-**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

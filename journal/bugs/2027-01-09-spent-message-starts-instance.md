@@ -8,6 +8,6 @@
 
 **Fix.** [A cause names its past](../2027-01-09-a-cause-names-its-past.md). The mailbox keeps the messages that led to the instance's end.
 
-**Test.** `TestAMessageThatEndsTheInstanceOfItsKeyStartsNoOther` in `internal/shard/past_test.go`.
+**Test.** `TestAMessageThatEndsTheInstanceOfItsKeyStartsNoOther` in `internal/shard/causal_history_test.go`.
 
 **Cost.** See that entry.

@@ -8,6 +8,6 @@
 
 **Fix.** [A cause names its past](../2027-01-09-a-cause-names-its-past.md), so that guess is gone.
 
-**Test.** `TestTheSpreadChildrenOfAResumedParentGetASignalThatATimerHasThrown` in `internal/shard/past_test.go`.
+**Test.** `TestTheSpreadChildrenOfAResumedParentGetASignalThatATimerHasThrown` in `internal/shard/causal_history_test.go`.
 
 **Cost.** See that entry.

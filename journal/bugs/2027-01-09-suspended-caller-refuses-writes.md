@@ -8,6 +8,6 @@
 
 **Fix.** Only a child with earlier work or inputs does.
 
-**Test.** `TestTheWritesToASuspendedCallerDoNotAddUp` in `internal/shard/early_writes_test.go`.
+**Test.** `TestTheWritesToASuspendedCallerDoNotAddUp` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** With over 15 members below it, an instance still keeps all its writes.

@@ -8,6 +8,6 @@
 
 **Fix.** It also foresees those of up to eight callers in its family, with the variables of its queued inputs.
 
-**Test.** `TestALongSuspensionOfAChildKeepsTheMessagesOfItsParent` in `internal/shard/origins_test.go`.
+**Test.** `TestALongSuspensionOfAChildKeepsTheMessagesOfItsParent` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** Those callers are rehearsed twice in each dedup window.

@@ -8,6 +8,6 @@
 
 **Fix.** The new wait keeps the cause of the old one for its token.
 
-**Test.** `TestAMigratedTokenKeepsItsTime` in `internal/shard/origins_test.go`.
+**Test.** `TestAMigratedTokenKeepsItsTime` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** The result has the time of the message. Where the mailbox is on the same shard, the log's order breaks that tie, but a task of a run had no place in the log, and so came first.
 
-**Fix.** A task has the place of the input that began its run (`internal/shard/families/run.go`).
+**Fix.** A task has the place of the input that began its run (`internal/shard/calltrees/run.go`).
 
 **Test.** `TestASuspendedParentTakesAMessageBeforeTheResultThatItHasCaused` in `internal/shard/resumption_test.go` fails without the fix. The test after it guards the opposite order.
 

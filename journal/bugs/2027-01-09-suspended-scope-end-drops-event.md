@@ -8,6 +8,6 @@
 
 **Fix.** A scope that is about to end ahead of the backlog takes the queued events of its waits first.
 
-**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/early_writes_test.go`.
+**Test.** `TestASuspensionChangesNoConditionalEvent` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Each write is checked at once, and only its event waits. Queueing the write itself was tried first, and let [later repairs pass it](2027-01-09-repair-passes-second-correction.md).
 
-**Test.** `TestAConditionIsCheckedForEachWriteOfASuspension` in `internal/shard/early_writes_test.go`.
+**Test.** `TestAConditionIsCheckedForEachWriteOfASuspension` in `internal/shard/out_of_order_writes_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An answer names its consumer and that consumer's latest offer, and any later offer of that consumer outdates it. This replaces the look at what the offered wait took last.
 
-**Test.** `TestTwoWaitsForOneMessageTakeABacklogWithoutAskingAgain` in `internal/shard/patience_test.go`.
+**Test.** `TestTwoWaitsForOneMessageTakeABacklogWithoutAskingAgain` in `internal/shard/preemption_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes only the holds, unless it has no cause of its own.
 
-**Test.** `TestALateResultKeepsItsTimeWhileItsCallIsUnconfirmed` in `internal/shard/origins_test.go`.
+**Test.** `TestALateResultKeepsItsTimeWhileItsCallIsUnconfirmed` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** None.

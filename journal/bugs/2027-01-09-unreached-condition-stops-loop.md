@@ -8,6 +8,6 @@
 
 **Fix.** The writes of a step are judged together, on a budget of their own. That is small once the run has entered about 250 elements.
 
-**Test.** `TestACostlyConditionAtWhichNoTokenWaitsDoesNotStopALoop` in `internal/shard/origins_test.go`.
+**Test.** `TestACostlyConditionAtWhichNoTokenWaitsDoesNotStopALoop` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** A late token keeps its own time if such a step has made its condition true.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes by those of the family's other suspended members too.
 
-**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_family_test.go`.
+**Test.** `TestASuspensionOfAFamilyLeavesTheSameJobs` in `internal/shard/suspended_call_tree_test.go`.
 
 **Cost.** Those requests get 409 until the resumption. Only the 64 nearest members are asked.

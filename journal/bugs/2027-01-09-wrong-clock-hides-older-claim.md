@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the largest leeway of the queue, which includes the offsets, and searches the queue for any message within that.
 
-**Test.** `TestAWaitOnAShardWhoseClockIsBehindDoesNotHideAnOlderClaim` in `internal/shard/origins_test.go`.
+**Test.** `TestAWaitOnAShardWhoseClockIsBehindDoesNotHideAnOlderClaim` in `internal/shard/token_contexts_test.go`.
 
 **Cost.** None.

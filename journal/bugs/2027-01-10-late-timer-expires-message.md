@@ -4,7 +4,7 @@
 
 **Cause.** The run of a timer counted from its firing.
 
-**Fix.** It counts from the due time (`timers/cause.go`), and so does the run of a timer start event. A timer that was set for the past, or that a
+**Fix.** It counts from the due time (`timers/effective_time.go`), and so does the run of a timer start event. A timer that was set for the past, or that a
 suspension held, counts from the millisecond after its setting or the resumption. Without that millisecond, a timer of zero would hand
 the signal or the message that set it to the wait behind it.
 

@@ -8,7 +8,7 @@ Without the outage both waits get it. With it only the first does, and the secon
 **Cause.** A signal is one input of an instance, and reaches the waits that this has in its turn. The first wait collects it, and it then goes ahead of the second occurrence, although that was due before it was sent.
 The instance's mark keeps the second wait from collecting it again. By the code, the same follows if the first wait was open all along, because `fire` gives an instance its signals before a timer.
 
-**Fix.** When a signal is next in a family, the timers that count from its sending or earlier join the queue ahead of it, at their own times, until none is left (`shard/families/late_timers.go`).
+**Fix.** When a signal is next in a family, the timers that count from its sending or earlier join the queue ahead of it, at their own times, until none is left (`shard/calltrees/late_timers.go`).
 They are then ordinary inputs, so the bound on one entry, the waits for mailboxes and the patience of timers need nothing new. One place serves both a fan-out and a collected signal.
 A thrown signal counts from its cause if that is earlier. A deadline that was due before the signal was sent now wins against it, as it does without the outage.
 

@@ -708,7 +708,7 @@ type SubscriptionUpdate struct {
 	LeftForSibling bool `protobuf:"varint,57,opt,name=left_for_sibling,json=leftForSibling,proto3" json:"left_for_sibling,omitempty"`
 	// The position up to which an earlier wait at its element has declined them.
 	PassedEarlier uint64 `protobuf:"varint,58,opt,name=passed_earlier,json=passedEarlier,proto3" json:"passed_earlier,omitempty"`
-	// It stands for a suspended instance, and keeps its claim, but is offered nothing; see shard/messages/places.go.
+	// It stands for a suspended instance, and keeps its claim, but is offered nothing; see shard/messages/reservations.go.
 	Parked bool `protobuf:"varint,13,opt,name=parked,proto3" json:"parked,omitempty"`
 	// The wait is unconfirmed, and this is its family. The receipt is to say what it is owed.
 	AskingCallTree uint64 `protobuf:"fixed64,14,opt,name=asking_call_tree,json=askingCallTree,proto3" json:"asking_call_tree,omitempty"`
@@ -1736,7 +1736,7 @@ type Consumer struct {
 	LeftBehind bool `protobuf:"varint,72,opt,name=left_behind,json=leftBehind,proto3" json:"left_behind,omitempty"`
 	// When the first offer was made.
 	AttemptedAt int64 `protobuf:"varint,75,opt,name=attempted_at,json=attemptedAt,proto3" json:"attempted_at,omitempty"`
-	// It has not been sent yet; see shard/messages/elders.go.
+	// It has not been sent yet; see shard/messages/call_tree_order.go.
 	AttemptWithheld bool `protobuf:"varint,76,opt,name=attempt_withheld,json=attemptWithheld,proto3" json:"attempt_withheld,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2551,7 +2551,7 @@ var File_millrace_record_v1_message_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/message.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\x1a\x15millrace/v1/api.proto\"a\n" +
+	" millrace/record/v1/message.proto\x12\x12millrace.record.v1\x1a'millrace/record/v1/causal_context.proto\x1a\x15millrace/v1/api.proto\"a\n" +
 	"\x0fDeliveryRecords\x126\n" +
 	"\x04list\x18\x01 \x03(\v2\".millrace.record.v1.DeliveryRecordR\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xdc\x01\n" +
@@ -2901,7 +2901,7 @@ func file_millrace_record_v1_message_proto_init() {
 	if File_millrace_record_v1_message_proto != nil {
 		return
 	}
-	file_millrace_record_v1_cause_proto_init()
+	file_millrace_record_v1_causal_context_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

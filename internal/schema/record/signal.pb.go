@@ -1743,7 +1743,7 @@ var File_millrace_record_v1_signal_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x1fmillrace/record/v1/signal.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/cause.proto\"\xf7\x02\n" +
+	"\x1fmillrace/record/v1/signal.proto\x12\x12millrace.record.v1\x1a'millrace/record/v1/causal_context.proto\"\xf7\x02\n" +
 	"\vSignalInput\x122\n" +
 	"\x06signal\x18\x01 \x01(\v2\x1a.millrace.record.v1.SignalR\x06signal\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x0e\n" +
@@ -1976,7 +1976,7 @@ func file_millrace_record_v1_signal_proto_init() {
 	if File_millrace_record_v1_signal_proto != nil {
 		return
 	}
-	file_millrace_record_v1_cause_proto_init()
+	file_millrace_record_v1_causal_context_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

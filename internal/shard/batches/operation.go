@@ -10,8 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/calltrees"
 	"github.com/millrace-io/millrace/internal/shard/erasure"
-	"github.com/millrace-io/millrace/internal/shard/families"
 	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/requests"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -50,7 +50,7 @@ type Operations struct {
 	Fanouts   *signals.Fanouts
 	// DeliverLocal does what the steps so far have led to on this shard.
 	DeliverLocal func()
-	CallTrees    *families.Table
+	CallTrees    *calltrees.Table
 
 	// slicing is the part whose slice is being applied, or nil.
 	slicing *record.BatchPart

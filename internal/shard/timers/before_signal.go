@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// This is the part of Queues that finds the timers which go before a signal; see families/late_timers.go.
+// This is the part of Queues that finds the timers which go before a signal; see calltrees/late_timers.go.
 // It owns the annex rows of the kind rows.AuxCallTreeCausal.
 //
 // The invariant: a family that can have several members lists its open timers by the time from which each counts, unless
@@ -32,7 +32,7 @@ func (tq *Queues) unlistCausal(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-// DueBy implements families.Timers. It also finds timers that are in the family's queue already, at a later place.
+// DueBy implements calltrees.Timers. It also finds timers that are in the family's queue already, at a later place.
 // Such an input lapses once its timer has fired.
 func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, isSure bool) {
 	passed := tq.Meta.Passed - tq.WallsBehind
@@ -104,7 +104,7 @@ func (tq *Queues) isAnyDueBy(t int64) (found bool) {
 	return found
 }
 
-// QueueDue implements families.Timers.
+// QueueDue implements calltrees.Timers.
 func (tq *Queues) QueueDue(in *record.Input) bool {
 	i := tq.Instances.Get(in.Instance)
 	if !tq.Fanouts.CatchUp(i) {

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/shard/families"
+	"github.com/millrace-io/millrace/internal/shard/calltrees"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -116,8 +116,8 @@ func (tq *Queues) VisitTimers(process uint64, cursor []byte, from, before int64,
 		func(row, instance []byte) { visit(timerDue(row), instance) })
 }
 
-// SetAlarm implements families.Alarms. The row of an alarm is that of a timer without a wait.
-func (tq *Queues) SetAlarm(old []byte, a families.Alarm) (row []byte) {
+// SetAlarm implements calltrees.Alarms. The row of an alarm is that of a timer without a wait.
+func (tq *Queues) SetAlarm(old []byte, a calltrees.Alarm) (row []byte) {
 	queue := a.Definition
 	if !a.Urgent {
 		queue |= ofPauses
