@@ -355,7 +355,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == unnoticed && (a == unnoticed || b == unnoticed) && !w.thirdExposesOne(i, disk) || min(a, b) != unharmed && max(a, b, how) != wiped {
 		return false
 	}
-	vouched := how == unnoticed && w.isAttested(i, disk)
+	attested := how == unnoticed && w.isAttested(i, disk)
 	n.disk = disk
 	n.harm = how
 	if how == exposed {
@@ -364,7 +364,7 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == leftBehind {
 		w.startWith(i, w.formerState)
 	} else {
-		w.start(i, vouched)
+		w.start(i, attested)
 	}
 	return true
 }
@@ -383,9 +383,9 @@ func (w *world) tear(i int, how harm) bool {
 	if how != unharmed {
 		return w.spoil(i, disk, how)
 	}
-	vouched := w.isAttested(i, disk)
+	attested := w.isAttested(i, disk)
 	w.nodes[i].disk = disk
-	w.start(i, vouched)
+	w.start(i, attested)
 	return true
 }
 
