@@ -31,7 +31,7 @@ func (b *batchRunner) poll() {
 	if b.busy {
 		return
 	}
-	part := b.leader.shard.NextBatch(b.last)
+	part := b.leader.Shard.NextBatch(b.last)
 	if part == nil {
 		b.last = 0
 		return
@@ -65,10 +65,10 @@ func (b *batchRunner) poll() {
 }
 
 func (b *batchRunner) propose(slice *record.BatchSlice) {
-	b.leader.proposeAs(flow.Ticket{Flow: batchFlow}, &record.Command{BatchSlice: slice}, func(ok bool) {
+	b.leader.ProposeAs(flow.Ticket{Flow: batchFlow}, &record.Command{BatchSlice: slice}, func(ok bool) {
 		b.busy = false
 		if ok {
-			b.leader.after(0, b.poll)
+			b.leader.After(0, b.poll)
 		}
 	})
 }

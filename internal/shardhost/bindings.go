@@ -1,6 +1,9 @@
 package shardhost
 
-import "github.com/millrace-io/millrace/internal/schema/record"
+import (
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
+)
 
 // Preface implements replica.Prefacer. It outdates the shard's bindings as soon as the node has learned of a deployment.
 func (h *Host) Preface() []byte {
@@ -21,14 +24,14 @@ const maxResolving = 64
 
 // poll costs one comparison unless a run is waiting. The leader's next tick repeats whatever fails.
 func (r *bindingResolver) poll() {
-	for id, binding := range r.leader.shard.WantedBindings {
+	for id, binding := range r.leader.Shard.WantedBindings {
 		if len(r.busy) == maxResolving {
 			return
 		}
 		if !r.busy[id] {
 			r.busy[id] = true
 			r.leader.Node.Resolve(binding, func(resolution *record.Resolution) {
-				r.leader.after(0, func() { r.log(id, resolution) })
+				r.leader.After(0, func() { r.log(id, resolution) })
 			})
 		}
 	}
@@ -36,14 +39,14 @@ func (r *bindingResolver) poll() {
 
 // log proposes a resolution, which may be nil, with the model that it names if the shard lacks that.
 func (r *bindingResolver) log(id string, resolution *record.Resolution) {
-	if r.leader.shard.LacksModelOf(resolution) {
+	if r.leader.Shard.LacksModelOf(resolution) {
 		resolution.Model = r.leader.Node.Model(resolution.Key)
 	}
-	if resolution == nil || r.leader.shard.LacksModelOf(resolution) {
-		r.leader.after(tick/4, func() { r.finish(id) })
+	if resolution == nil || r.leader.Shard.LacksModelOf(resolution) {
+		r.leader.After(term.Tick/4, func() { r.finish(id) })
 		return
 	}
-	r.leader.propose(&record.Command{Resolution: resolution}, func(applied bool) {
+	r.leader.Propose(&record.Command{Resolution: resolution}, func(applied bool) {
 		if applied {
 			r.finish(id)
 		} else {

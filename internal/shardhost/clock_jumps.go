@@ -1,6 +1,8 @@
 package shardhost
 
-import "time"
+import (
+	"time"
+)
 
 // clockJumps notices when the wall clock is set forward, as `millrace dev` does on request. A timer that the jump
 // has passed is late only from the jump on: nothing could have fired it sooner, so it is no sign of overload.
@@ -25,5 +27,5 @@ func (t *timerScheduler) owedToLoad(lag time.Duration) time.Duration {
 	if !t.hadTimeToCatchUp() {
 		return 0
 	}
-	return min(lag, time.Duration(max(0, t.env.Now()-t.jumps.landedAt))*time.Millisecond)
+	return min(lag, time.Duration(max(0, t.Env.Now()-t.jumps.landedAt))*time.Millisecond)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 // At pricedAssured, this script takes a tenth of a second.
@@ -50,17 +51,7 @@ func TestOneCostlyInstanceDoesNotCloseADueTimeForLong(t *testing.T) {
 		"ring: intermediateCatchEvent; date =due\nstart -> ring -> price", odd))
 	r.offer(definition, 1, at(tomorrow+1))
 	require.Less(t, len(r.offer(definition, 100, at(tomorrow))), 100)
-	r.clock.Advance(tick)
+	r.clock.Advance(term.Tick)
 	require.Len(t, r.offer(definition, 1000, at(tomorrow)), 1000)
-	require.Empty(t, r.host.gate.sites)
-}
-
-func TestStepsThatTheMeterOverratesAreWeighedByTheirTime(t *testing.T) {
-	r := newRig(t)
-	r.pace.Assured = usualAssured
-	r.pace.Rivals = 1
-	var f forecast
-	f.learn(2_000_000, 7*time.Millisecond)
-	each, _ := r.host.leader.costEstimator.timeFor(f.early)
-	require.Equal(t, 14*time.Millisecond, each)
+	require.Zero(t, peek(&r.host.gate, "sites").Len())
 }

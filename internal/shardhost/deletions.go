@@ -1,6 +1,8 @@
 package shardhost
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+)
 
 // A DeletionListener tells one shard on this node which models have been deleted, so that it can give
 // their memory back. A shard cannot know by itself, because deletions are not in its log. It is safe on
@@ -14,6 +16,6 @@ type DeletionListener struct {
 // shard's apply loop.
 func (l *DeletionListener) Notify(deleted func(key uint64) bool) {
 	if h := l.host.Load(); h != nil {
-		h.loop.Post(func() { h.shard.ForgetModels(deleted) })
+		h.Loop.Post(func() { h.Shard.ForgetModels(deleted) })
 	}
 }

@@ -11,11 +11,11 @@ import (
 func TestAnIdleShardDropsAModelThatIsDeleted(t *testing.T) {
 	r := newRig(t)
 	r.clock.Advance(roundTrip)
-	config := r.host.Config
+	config := r.host.config
 	config.Deletions = new(DeletionListener)
 	follower, err := Open(r, config)
 	require.NoError(t, err)
-	model := weak.Make(follower.shard.Model(1))
+	model := weak.Make(follower.Shard.Model(1))
 	runtime.GC()
 	require.NotNil(t, model.Value())
 

@@ -1,6 +1,8 @@
 package shardhost
 
-import "github.com/millrace-io/millrace/internal/schema/record"
+import (
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
 
 // A diskReporter logs whether the shard's disks are low or nearly full, as its leader knows them, so that all
 // replicas stop the same instances.
@@ -11,11 +13,11 @@ type diskReporter struct {
 
 // poll logs the disk's state if it differs from the one that was logged last.
 func (d *diskReporter) poll() {
-	nearlyFull := d.leader.env.NearlyFull()
-	low := !nearlyFull && d.leader.env.LowOnDisk()
-	if d.inFlight || nearlyFull == d.leader.shard.DiskNearlyFull() && low == d.leader.shard.DiskLow() {
+	nearlyFull := d.leader.Env.NearlyFull()
+	low := !nearlyFull && d.leader.Env.LowOnDisk()
+	if d.inFlight || nearlyFull == d.leader.Shard.DiskNearlyFull() && low == d.leader.Shard.DiskLow() {
 		return
 	}
 	d.inFlight = true
-	d.leader.propose(&record.Command{Disk: &record.DiskState{NearlyFull: nearlyFull, Low: low}}, func(bool) { d.inFlight = false })
+	d.leader.Propose(&record.Command{Disk: &record.DiskState{NearlyFull: nearlyFull, Low: low}}, func(bool) { d.inFlight = false })
 }

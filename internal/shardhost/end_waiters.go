@@ -30,8 +30,8 @@ type endWaiter struct {
 // await returns the answer if the instance has ended. Otherwise it returns nil, and replies later.
 func (e *endWaiters) await(req *api.Request, reply replica.Reply) *api.Response {
 	op := req.GetGetInstance()
-	if !e.shard.Active(op.InstanceKey) {
-		return e.shard.Read(req, e.env.Now())
+	if !e.Shard.Active(op.InstanceKey) {
+		return e.Shard.Read(req, e.Env.Now())
 	}
 	e.enqueue(op.InstanceKey, op.Await, req, reply)
 	return nil
@@ -39,7 +39,7 @@ func (e *endWaiters) await(req *api.Request, reply replica.Reply) *api.Response 
 
 // watch is await for a journal that has nothing new.
 func (e *endWaiters) watch(req *api.Request, reply replica.Reply) *api.Response {
-	if response := e.shard.Read(req, e.env.Now()); !response.GetJournal().IsQuiet() {
+	if response := e.Shard.Read(req, e.Env.Now()); !response.GetJournal().IsQuiet() {
 		return response
 	}
 	e.enqueue(req.GetGetJournal().InstanceKey, req.GetGetJournal().Await, req, reply)
@@ -62,10 +62,10 @@ func (e *endWaiters) committed() {
 	if e.count == 0 {
 		return
 	}
-	e.changes = e.shard.AppendChanges(e.changes[:0], e.shard.LastChange())
+	e.changes = e.Shard.AppendChanges(e.changes[:0], e.Shard.LastChange())
 	for _, c := range e.changes {
 		if e.waiting[c.Instance] != nil {
-			hasEnded := !e.shard.Active(c.Instance)
+			hasEnded := !e.Shard.Active(c.Instance)
 			e.release(c.Instance, func(one endWaiter) bool { return hasEnded || one.req.GetGetJournal() != nil }, e.answer)
 		}
 	}

@@ -1,6 +1,8 @@
 package shardhost
 
-import "time"
+import (
+	"time"
+)
 
 // The pace of expiry.
 //
@@ -23,16 +25,16 @@ type expiryPace struct {
 }
 
 func (l *leaderState) expiryLag(now int64) time.Duration {
-	return time.Duration(now-min(now, l.shard.Pending().NextExpiry)) * time.Millisecond
+	return time.Duration(now-min(now, l.Shard.Pending().NextExpiry)) * time.Millisecond
 }
 
 func (l *leaderState) expiryPace(now int64) expiryPace {
 	lag := l.expiryLag(now)
 	size := uint32(min(mostSweeps, fewestSweeps+lag/lagPerSweep))
 	switch {
-	case l.shard.Meta.DiskLow || l.shard.Meta.DiskNearlyFull:
+	case l.Shard.Meta.DiskLow || l.Shard.Meta.DiskNearlyFull:
 		return expiryPace{backlogBatches, sweepsPerBatch}
-	case l.env.Crowded():
+	case l.Env.Crowded():
 		return expiryPace{1, min(size, crowdedSweeps)}
 	default:
 		return expiryPace{int(min(mostExpiryBatches, 1+lag/lagPerBatch)), size}

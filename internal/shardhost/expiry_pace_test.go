@@ -22,7 +22,7 @@ func expiring(t *testing.T, messages int) *rig {
 		r.log(&record.Command{Request: &api.Request{RequestId: fmt.Sprint(i), Op: &api.Request_Publish{Publish: message}}, Fingerprint: 1})
 	}
 	r.clock.Advance(time.Second)
-	r.clock.Advance(time.Duration(r.host.shard.Pending().NextExpiry-r.Now()-1) * time.Millisecond)
+	r.clock.Advance(time.Duration(r.host.Shard.Pending().NextExpiry-r.Now()-1) * time.Millisecond)
 	require.Len(t, r.keysIn(rows.TableMessage), messages)
 	return r
 }
@@ -42,10 +42,10 @@ func TestExpiryGivesWayOnACrowdedNodeUntilTheDiskIsLow(t *testing.T) {
 	r.latency = 100 * time.Millisecond
 	r.clock.Advance(5 * time.Second)
 	require.Greater(t, len(r.keysIn(rows.TableMessage)), 4000)
-	require.Greater(t, r.host.Counters.ExpiryLag(0), 4*time.Second)
+	require.Greater(t, r.host.config.Counters.ExpiryLag(0), 4*time.Second)
 
 	r.lowOnDisk = true
 	r.clock.Advance(2 * time.Second)
 	require.Empty(t, r.keysIn(rows.TableMessage))
-	require.Zero(t, r.host.Counters.ExpiryLag(0))
+	require.Zero(t, r.host.config.Counters.ExpiryLag(0))
 }

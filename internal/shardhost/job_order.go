@@ -32,7 +32,7 @@ func (j *jobLeaser) restart(jobType string, q *jobQueue) {
 		q.roundRobin.taken = nil
 	}
 	for _, from := range []shard.JobPosition{{JobLine: shard.JobLine{Group: 1}}, {}} {
-		j.shard.Jobs(jobType, from, func(place shard.JobPosition, _ uint64) bool {
+		j.Shard.Jobs(jobType, from, func(place shard.JobPosition, _ uint64) bool {
 			q.from = place
 			q.reopen(place)
 			return false
@@ -70,7 +70,7 @@ func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (j
 		limit = 0
 	}
 	drained = true
-	j.shard.Jobs(jobType, q.from, func(place shard.JobPosition, instance uint64) bool {
+	j.Shard.Jobs(jobType, q.from, func(place shard.JobPosition, instance uint64) bool {
 		if j.leases.holds(place) {
 			return true
 		}
@@ -138,7 +138,7 @@ func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPosit
 	for s.resumeAt = r.taken.skip(from); s.resumeAt != shard.EndOfJobs; {
 		start := s.resumeAt
 		s.resumeAt = shard.EndOfJobs
-		j.shard.Jobs(jobType, start, s.visitor)
+		j.Shard.Jobs(jobType, start, s.visitor)
 	}
 	r.taken.add(from, s.found.place)
 	return s.found

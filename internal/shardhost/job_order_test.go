@@ -46,7 +46,7 @@ func (r *rig) takeCalls(most int, fetch uint64) []*api.Job {
 func (r *rig) freeCalls() map[uint64]shard.JobPosition {
 	free := map[uint64]shard.JobPosition{}
 	var last shard.JobPosition
-	r.host.shard.Jobs("call", shard.JobPosition{}, func(place shard.JobPosition, _ uint64) bool {
+	r.host.Shard.Jobs("call", shard.JobPosition{}, func(place shard.JobPosition, _ uint64) bool {
 		require.Negative(r.t, last.Compare(place), "the rows are in another order than their places")
 		last = place
 		if !r.host.leases.holds(place) {

@@ -1,6 +1,8 @@
 package shardhost
 
-import "time"
+import (
+	"time"
+)
 
 const (
 	// A job type is limited once a burst creates a job of it, until its queue is empty or limitFor has passed.
@@ -51,7 +53,7 @@ func (j *jobLeaser) allowance(q *jobQueue) int {
 	if q.rateLimit == nil {
 		return maxJobs
 	}
-	q.rateLimit.refill(now, j.env.Crowded())
+	q.rateLimit.refill(now, j.Env.Crowded())
 	return min(int(q.rateLimit.jobs), maxJobs)
 }
 
@@ -69,7 +71,7 @@ func (j *jobLeaser) spend(jobType string, q *jobQueue, handedOut int) {
 }
 
 func (j *jobLeaser) awaitRefill(jobType string, q *jobQueue) {
-	j.after(refillEvery, func() {
+	j.After(refillEvery, func() {
 		q.withheld = j.allowance(q) < leastOffered
 		if q.withheld {
 			j.awaitRefill(jobType, q)

@@ -103,7 +103,7 @@ func (ts *tallies) count(t *tally, now time.Duration) {
 	t.countedAt = now
 	j := ts.leaser
 	j.Node.CountLeases(t.slots, ts.jobType, func(leases int, counted bool) {
-		j.loop.Post(func() {
+		j.Loop.Post(func() {
 			t.counting = false
 			if counted && !t.replaced {
 				ts.total += leases + t.added - t.leases

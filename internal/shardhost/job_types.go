@@ -28,7 +28,7 @@ const (
 
 // listTypes offers the stored types, as far as there is room.
 func (j *jobLeaser) listTypes() {
-	types := j.shard.JobTypes(maxUnwanted + 1)
+	types := j.Shard.JobTypes(maxUnwanted + 1)
 	j.setOverflowed(len(types) > maxUnwanted)
 	for _, jobType := range types {
 		if j.queues[jobType] == nil {
@@ -60,7 +60,7 @@ func (j *jobLeaser) want(jobType string) {
 	if known {
 		return
 	}
-	j.shard.Jobs(jobType, shard.JobPosition{}, func(shard.JobPosition, uint64) bool {
+	j.Shard.Jobs(jobType, shard.JobPosition{}, func(shard.JobPosition, uint64) bool {
 		j.offer(jobType, shard.JobPosition{})
 		return false
 	})

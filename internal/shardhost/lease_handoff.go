@@ -18,10 +18,10 @@ type LeaseHandoff struct {
 
 // resumeLeases takes over the leases that this replica had before it was reopened.
 func (h *Host) resumeLeases() {
-	if h.Leaves == nil {
+	if h.config.Leaves == nil {
 		return
 	}
-	if earlier := h.Leaves.current.Swap(h.leases); earlier != nil {
+	if earlier := h.config.Leaves.current.Swap(h.leases); earlier != nil {
 		for l := range earlier.all {
 			h.leases.put(l)
 		}
@@ -30,10 +30,10 @@ func (h *Host) resumeLeases() {
 
 // inheritLeases takes over the predecessor's leases of the jobs in this shard's slots.
 func (h *Host) inheritLeases() {
-	if h.Inherits == nil || h.Inherits.leases.Load() == nil {
+	if h.config.Inherits == nil || h.config.Inherits.leases.Load() == nil {
 		return
 	}
-	for l := range h.Inherits.leases.Load().all {
+	for l := range h.config.Inherits.leases.Load().all {
 		if h.Shard.Slots.Contains(keys.Slot(l.place.Key)) {
 			h.leases.put(l)
 		}
@@ -45,7 +45,7 @@ func (h *Host) ForgetLeases() { h.leases.clear() }
 
 // Seal implements replica.StateMachine.
 func (h *Host) Seal() {
-	h.Leaves.leases.Store(h.leases)
+	h.config.Leaves.leases.Store(h.leases)
 }
 
 // A successor begins with all its predecessor's rows. It deletes those of other slots gradually, at most
@@ -53,7 +53,7 @@ func (h *Host) Seal() {
 const purgeEvery, purgeRows = 20 * time.Millisecond, 1000
 
 func (h *Host) purge() {
-	if h.env.BackedUp() || h.env.Store().Purge(purgeRows) {
-		h.loop.After(purgeEvery, h.purge)
+	if h.Env.BackedUp() || h.Env.Store().Purge(purgeRows) {
+		h.Loop.After(purgeEvery, h.purge)
 	}
 }

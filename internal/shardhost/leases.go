@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -27,7 +28,7 @@ type lease struct {
 	holder uint64
 	// fetch names the activation, until the lease is renewed.
 	fetch uint64
-	// process is the job's; see Host.processOf.
+	// process is the job's; see term.Replica.ProcessOf.
 	process uint64
 }
 
@@ -141,20 +142,12 @@ func (t *leaseTable) remove(job uint64) {
 	delete(t.byJob, job)
 	delete(t.lines, job)
 	terms := t.terms[p.terms]
-	countDown(t.ofType, terms.jobType)
-	countDown(t.ofProcess, terms.process)
+	term.CountDown(t.ofType, terms.jobType)
+	term.CountDown(t.ofProcess, terms.process)
 	terms.leases--
 	if terms.leases == 0 {
 		delete(t.terms, p.terms)
 		delete(t.numbers, terms.leaseTerms)
-	}
-}
-
-// countDown keeps no count that is not positive.
-func countDown[K comparable](counts map[K]int, key K) {
-	counts[key]--
-	if counts[key] <= 0 {
-		delete(counts, key)
 	}
 }
 

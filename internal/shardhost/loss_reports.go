@@ -7,9 +7,9 @@ func (l *leaderState) noteLossReported(version uint64) {
 	}
 	l.lossReported = version
 	if version == 0 {
-		l.Counters.lossesReported.Delete(l.ID)
+		l.counters.lossesReported.Delete(l.ID)
 	} else {
-		l.Counters.lossesReported.Store(l.ID, version)
+		l.counters.lossesReported.Store(l.ID, version)
 	}
 }
 

@@ -11,17 +11,19 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/admission"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 // A splitReceiver logs commands in the rig's own shard, and has the envelopes of bundles for its slot 1 seem to be another shard's.
 type splitReceiver struct {
-	Node
+	term.Node
 	rig     *rig
 	bundles int
 	alone   []uint32
 }
 
-func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Ack, Outcome)) {
+func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Ack, term.Outcome)) {
 	var cmd record.Command
 	require.NoError(to.rig.t, cmd.UnmarshalVT(command))
 	if cmd.Envelope != nil {
@@ -30,12 +32,12 @@ func (to *splitReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, do
 		to.bundles++
 	}
 	for _, m := range cmd.Bundle {
-		require.Equal(to.rig.t, Classify(command), Classify(encoded(&record.Command{Bundle: []*record.Envelope{m}})), "a bundle mixes flows")
+		require.Equal(to.rig.t, admission.Classify(command), admission.Classify(wire.Marshal(&record.Command{Bundle: []*record.Envelope{m}})), "a bundle mixes flows")
 		if m.Slot == 1 {
-			m.Slot = to.rig.host.shard.Slots.Last + 1
+			m.Slot = to.rig.host.Shard.Slots.Last + 1
 		}
 	}
-	to.rig.Propose(flow.Ticket{}, encoded(&cmd), func(reply *wire.Reply) { done(reply.Ack, Logged) })
+	to.rig.Propose(flow.Ticket{}, wire.Marshal(&cmd), func(reply *wire.Reply) { done(reply.Ack, term.Logged) })
 }
 
 func TestEnvelopesTravelInBundlesAndThoseThatWereNotReceivedFollowAlone(t *testing.T) {

@@ -28,7 +28,7 @@ func (o *owedCalls) postponed(instance uint64) {
 		return
 	}
 	o.nextLookUp = now + lookUpEvery
-	if root := (flow.Usage{Process: o.shard.RootDefinition(instance), OwesCalls: true}); root.Process != 0 && !slices.Contains(o.unreported, root) {
+	if root := (flow.Usage{Process: o.Shard.RootDefinition(instance), OwesCalls: true}); root.Process != 0 && !slices.Contains(o.unreported, root) {
 		o.unreported = append(o.unreported, root)
 	}
 }

@@ -52,10 +52,10 @@ func (q *parseQueue) request(id flow.ID, definition uint64) {
 }
 
 func (q *parseQueue) enqueue(definition uint64) *awaitedModel {
-	turn := q.Runtime.Now() + time.Duration(q.shard.CostOfParse(definition))*delayPerWork
+	turn := q.Runtime.Now() + time.Duration(q.Shard.CostOfParse(definition))*delayPerWork
 	awaited := &awaitedModel{definition: definition, turn: turn}
 	q.queued = append(q.queued, awaited)
-	q.after(0, q.runNext) // An entry is being applied.
+	q.After(0, q.runNext) // An entry is being applied.
 	return awaited
 }
 
@@ -71,14 +71,14 @@ func (q *parseQueue) runNext() {
 }
 
 func (q *parseQueue) run(awaited *awaitedModel) {
-	parse := q.shard.PrepareParse(awaited.definition)
-	work := flow.Work(q.shard.CostOfParse(awaited.definition))
-	q.Parsers.post(func() {
+	parse := q.Shard.PrepareParse(awaited.definition)
+	work := flow.Work(q.Shard.CostOfParse(awaited.definition))
+	q.parsers.post(func() {
 		model := parse()
 		if q.OnWork != nil {
 			q.OnWork(work)
 		}
-		q.after(0, func() { q.finish(awaited, model) })
+		q.After(0, func() { q.finish(awaited, model) })
 	})
 }
 
@@ -90,7 +90,7 @@ func (q *parseQueue) finish(awaited *awaitedModel, model parsed.Model) {
 	q.wake(awaited)
 	q.timers.poll()
 	// The flow may have nothing left to do.
-	q.after(keepParsedFor, func() {
+	q.After(keepParsedFor, func() {
 		if q.awaited[awaited.flow] == awaited {
 			delete(q.awaited, awaited.flow)
 		}

@@ -23,9 +23,9 @@ type modelWaiter struct {
 // await has a model parsed for a call.
 func (q *parseQueue) await(model uint64, w modelWaiter) {
 	switch {
-	case q.ended:
+	case q.Ended():
 		w.drop(fair.Closed)
-	case q.Parsers == nil:
+	case q.parsers == nil:
 		w.goOn(func() {})
 	case q.waitingBytes > maxWaitingBytes:
 		w.drop(fair.Full)
@@ -67,7 +67,7 @@ func (q *parseQueue) loggingAgain(model uint64, command []byte, reply replica.Re
 			bytes: len(again),
 			drop:  func(fair.Reason) { reply(notYet) },
 			goOn: func(release func()) {
-				q.env.Propose(q.Classify(again), again, func(r *wire.Reply) {
+				q.Env.Propose(q.classifier.Classify(again), again, func(r *wire.Reply) {
 					release()
 					reply(r)
 				})

@@ -27,10 +27,10 @@ func readsOfAnUnparsedModel(t *testing.T, reads int) (r *rig, parser *looptest.M
 	r.Propose(flow.Ticket{}, wire.Marshal(&record.Command{Request: start, Definitions: []uint64{2}}), func(reply *wire.Reply) { read.InstanceKey = reply.Response.Key })
 	r.clock.Advance(time.Second)
 	r.host.Follow()
-	r.open()
 	parser = new(looptest.Manual)
-	r.host.Parsers = NewParsers(parser, 1)
-	r.host.viewPaused = true // It would parse the model for its index.
+	r.parsers = NewParsers(parser, 1)
+	r.open()
+	r.host.ViewPaused = true // It would parse the model for its index.
 
 	replies = map[wire.Reply_Status]int{}
 	for range reads {
@@ -46,11 +46,11 @@ func readsOfAnUnparsedModel(t *testing.T, reads int) (r *rig, parser *looptest.M
 func TestAReadLeavesItsCostlyModelToTheParser(t *testing.T) {
 	r, parser, replies := readsOfAnUnparsedModel(t, 3)
 	require.Empty(t, replies)
-	before := r.host.shard.ParseWork()
+	before := r.host.Shard.ParseWork()
 	parser.Advance(time.Millisecond)
 	r.clock.Advance(time.Second)
 	require.Equal(t, map[wire.Reply_Status]int{wire.Reply_DONE: 3}, replies)
-	require.Equal(t, before, r.host.shard.ParseWork())
+	require.Equal(t, before, r.host.Shard.ParseWork())
 }
 
 func TestTheCallsThatWaitForAModelAreBoundedAndEndWithTheTerm(t *testing.T) {

@@ -26,22 +26,22 @@ func (h *Host) Probe(done func(Pending)) {
 		done(Pending{Busy: true})
 		return
 	}
-	h.leader.propose(new(record.Command), func(applied bool) {
+	h.leader.Propose(new(record.Command), func(applied bool) {
 		nextTimer := int64(shard.Never)
-		for _, q := range h.shard.TimerQueues() {
+		for _, q := range h.Shard.TimerQueues() {
 			nextTimer = min(nextTimer, q.Next)
 		}
-		busy := !applied || h.shard.Pending().Delivering || nextTimer <= h.shard.Now() || h.hasEnvelopes() || h.wantsBindings() ||
-			h.leader.schedules.behind() || h.shard.NextBatch(0) != nil
-		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes(math.MaxInt)})
+		busy := !applied || h.Shard.Pending().Delivering || nextTimer <= h.Shard.Now() || h.hasEnvelopes() || h.wantsBindings() ||
+			h.leader.schedules.behind() || h.Shard.NextBatch(0) != nil
+		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.Shard.JobTypes(math.MaxInt)})
 	})
 }
 
 // Time implements replica.Timed. It returns the latest timestamp in the shard's log.
-func (h *Host) Time() int64 { return h.shard.Now() }
+func (h *Host) Time() int64 { return h.Shard.Now() }
 
 func (h *Host) hasEnvelopes() (found bool) {
-	h.shard.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(*record.Envelope) bool {
+	h.Shard.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(*record.Envelope) bool {
 		found = true
 		return false
 	})
@@ -49,7 +49,7 @@ func (h *Host) hasEnvelopes() (found bool) {
 }
 
 func (h *Host) wantsBindings() bool {
-	for range h.shard.WantedBindings {
+	for range h.Shard.WantedBindings {
 		return true
 	}
 	return false

@@ -59,7 +59,7 @@ func (c *queueCounter) tick(now time.Duration) {
 		c.lastType = types[(first+turn)%len(types)]
 		rows += c.takeTurn(c.lastType, queues[c.lastType])
 	}
-	c.leader.Counters.setQueues(c.leader.ID, c.report(now))
+	c.leader.counters.setQueues(c.leader.ID, c.report(now))
 }
 
 // takeTurn goes on counting one queue, and returns how many rows that was worth.
@@ -78,7 +78,7 @@ func (c *queueCounter) takeTurn(jobType string, q *jobQueue) int {
 		count.oldest = max(count.oldest, q.from.Since)
 	}
 	rows := 0
-	c.leader.shard.Jobs(jobType, count.cursor, func(place shard.JobPosition, _ uint64) bool {
+	c.leader.Shard.Jobs(jobType, count.cursor, func(place shard.JobPosition, _ uint64) bool {
 		count.cursor = place
 		rows++
 		if _, leased := c.leader.leases.byJob[place.Key]; !leased && rows <= rowsPerTurn {
@@ -103,7 +103,7 @@ func (c *queueCounter) report(now time.Duration) []*api.JobQueue {
 		if count.oldest == 0 {
 			continue
 		}
-		age := max(0, c.leader.env.Now()-count.oldest)
+		age := max(0, c.leader.Env.Now()-count.oldest)
 		q := c.leader.jobs.queues[jobType]
 		idle := min(age, (now - max(q.offeredAt, q.askedAt)).Milliseconds())
 		unasked := (now - q.askedAt).Milliseconds()

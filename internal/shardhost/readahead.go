@@ -65,8 +65,8 @@ type timerPass struct {
 
 func newReadAhead(l *leaderState) *readAhead {
 	r := &readAhead{leader: l, scan: coldTimerScan{leader: l}, sweeps: sweepReader{leaderState: l}}
-	r.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
-		if !l.ended {
+	r.alarm = loop.NewAlarm(l.Runtime, l.Loop, func() {
+		if !l.Ended() {
 			r.poll()
 		}
 	})
@@ -89,9 +89,9 @@ func (r *readAhead) committed(done *shard.Tally) {
 // poll runs at each tick, and at each step while rows are left.
 func (r *readAhead) poll() {
 	r.pollFanouts()
-	near := r.leader.env.Now() + readAheadBy.Milliseconds()
-	if r.scan.horizon < r.leader.env.Now() && !r.leader.env.Store().HasRoomToSpare() {
-		r.pollTimers(&r.near, r.leader.env.Now()+leastReadAheadBy.Milliseconds(), r.room)
+	near := r.leader.Env.Now() + readAheadBy.Milliseconds()
+	if r.scan.horizon < r.leader.Env.Now() && !r.leader.Env.Store().HasRoomToSpare() {
+		r.pollTimers(&r.near, r.leader.Env.Now()+leastReadAheadBy.Milliseconds(), r.room)
 	} else {
 		r.pollTimers(&r.near, near, r.room)
 	}
@@ -110,7 +110,7 @@ func (r *readAhead) poll() {
 
 // pollTimers reads the instances whose timers are due before a horizon, as far as there is room.
 func (r *readAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
-	queues := p.turns(r.leader.shard.TimerQueues(), horizon)
+	queues := p.turns(r.leader.Shard.TimerQueues(), horizon)
 	rows := maxPendingReads * rowsPerRead
 	p.unfinished = false
 	for _, process := range queues[:min(len(queues), readAheadQueues)] {
@@ -121,7 +121,7 @@ func (r *readAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
 				return
 			}
 			var instances [][]byte
-			instances, p.cursors[process] = r.leader.shard.UpcomingTimers(process, p.cursors[process], horizon, limit)
+			instances, p.cursors[process] = r.leader.Shard.UpcomingTimers(process, p.cursors[process], horizon, limit)
 			p.lastQueue = process
 			rows -= len(instances)
 			r.read(instances)
@@ -150,7 +150,7 @@ func (p *timerPass) turns(queues []shard.TimerQueue, horizon int64) (processes [
 }
 
 func (r *readAhead) pollFanouts() {
-	s := r.leader.shard
+	s := r.leader.Shard
 	serials := s.WideFanouts(readAheadNames)
 	if len(serials) == 0 {
 		r.fanouts = nil
@@ -170,7 +170,7 @@ func (r *readAhead) room() int {
 	if now := r.leader.Runtime.Now(); now >= r.stepEnds {
 		r.stepEnds = now + readStep
 		r.paced = rowsPerStep
-		if r.leader.env.Crowded() {
+		if r.leader.Env.Crowded() {
 			r.paced = crowdedRowsPerStep
 		}
 	}
@@ -179,7 +179,7 @@ func (r *readAhead) room() int {
 
 // earlyRoom is room for the rows that are not needed soon. There is none on a crowded node, or if they could not be kept.
 func (r *readAhead) earlyRoom() int {
-	if !r.leader.env.Store().CanKeep() {
+	if !r.leader.Env.Store().CanKeep() {
 		return 0
 	}
 	room := r.room()
@@ -187,12 +187,12 @@ func (r *readAhead) earlyRoom() int {
 }
 
 func (r *readAhead) read(instances [][]byte) {
-	instances = slices.DeleteFunc(instances, func(key []byte) bool { return !r.leader.env.Store().IsCold(key) })
+	instances = slices.DeleteFunc(instances, func(key []byte) bool { return !r.leader.Env.Store().IsCold(key) })
 	paced := min(r.paced, len(instances))
 	r.paced -= paced
 	r.earned -= len(instances) - paced
 	for keys := range slices.Chunk(instances, rowsPerRead) {
-		if r.leader.env.ReadAhead(keys, func() { r.pending-- }) {
+		if r.leader.Env.ReadAhead(keys, func() { r.pending-- }) {
 			r.pending++
 		}
 	}

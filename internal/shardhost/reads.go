@@ -67,7 +67,7 @@ type readScheduler struct {
 }
 
 func newReadScheduler(l *leaderState) *readScheduler {
-	return &readScheduler{leaderState: l, small: fair.NewQueue(l.Runtime, l.loop, smallReadLimits), large: fair.NewQueue(l.Runtime, l.loop, largeReadLimits)}
+	return &readScheduler{leaderState: l, small: fair.NewQueue(l.Runtime, l.Loop, smallReadLimits), large: fair.NewQueue(l.Runtime, l.Loop, largeReadLimits)}
 }
 
 func (r *readScheduler) end() {
@@ -88,26 +88,26 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 // fetchesFirst reports whether a read has to wait while another loop gets its instance from the disk. fetched has the
 // rows that it has waited for already, since the way to a segment leads over a locator.
 func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply, fetched [][]byte) bool {
-	rows := r.env.Store()
+	rows := r.Env.Store()
 	if !rows.WaitsForDisk() || !rows.CanKeep() || r.fetching == maxFetchingReads {
 		return false
 	}
-	row := r.shard.ExpectRowOf(req)
+	row := r.Shard.ExpectRowOf(req)
 	if row == nil || slices.ContainsFunc(fetched, func(key []byte) bool { return bytes.Equal(key, row) }) {
 		return false
 	}
 	keys := append(fetched, row)
-	isFetching := r.env.ReadAheadHere([][]byte{row}, func() {
+	isFetching := r.Env.ReadAheadHere([][]byte{row}, func() {
 		r.fetching--
 		switch {
-		case r.ended:
+		case r.Ended():
 			reply(replyToDropped(fair.Closed))
 		case r.fetchesFirst(req, reply, keys):
 			return
 		default:
 			r.askAtOnce(req, reply)
 		}
-		r.loop.Post(func() { rows.Release(keys) })
+		r.Loop.Post(func() { rows.Release(keys) })
 	})
 	if isFetching {
 		r.fetching++
@@ -118,10 +118,10 @@ func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply, fetc
 // askAtOnce usually answers the commonest read, that of a small instance's view, without queueing it.
 func (r *readScheduler) askAtOnce(req *api.Request, reply replica.Reply) {
 	viewAtOnce := func() (time.Duration, bool) {
-		if !r.shard.IsSmallRead(req) {
+		if !r.Shard.IsSmallRead(req) {
 			return 0, false
 		}
-		if hidden := r.shard.Hides(req, r.shard.Now()); hidden != nil {
+		if hidden := r.Shard.Hides(req, r.Shard.Now()); hidden != nil {
 			return sendAnswer(reply, hidden), true
 		}
 		response := r.versionWaiters.read(req, reply)
@@ -166,13 +166,13 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 // readNow schedules a read that does not wait for its object to change.
 func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 	r.readObject(req, reply, func() *api.Response {
-		response := r.shard.Read(req, r.env.Now())
+		response := r.Shard.Read(req, r.Env.Now())
 		if req.GetGetInstance().GetVersion() == 0 {
 			r.jobs.showHolders(response.GetInstance().GetWaits()...)
 		}
 		if instance := response.GetInstance(); instance != nil && req.GetGetInstance().Brief {
 			instance.Variables = nil
-			instance.ReadAt = r.env.Now()
+			instance.ReadAt = r.Env.Now()
 		}
 		return response
 	})
@@ -182,7 +182,7 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer func() *api.Response) {
 	drop := func(why fair.Reason) { reply(replyToDropped(why)) }
 	slice := func() (time.Duration, bool) {
-		if hidden := r.shard.Hides(req, r.env.Now()); hidden != nil {
+		if hidden := r.Shard.Hides(req, r.Env.Now()); hidden != nil {
 			return sendAnswer(reply, hidden), true
 		}
 		return sendAnswer(reply, answer()), true
@@ -195,11 +195,11 @@ func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer
 	flow := int((key * 0x9e3779b97f4a7c15 >> 32) % flowsPerKind) // Fibonacci hashing: keys differ in few bits.
 	// Finding out the size is a small read itself.
 	smallSlice := func() (time.Duration, bool) {
-		if r.shard.IsSmallRead(req) {
+		if r.Shard.IsSmallRead(req) {
 			return slice()
 		}
 		task := &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: drop}
-		r.loop.Post(func() { r.addOnceParsed(r.shard.UnparsedModelOf(req), firstInstanceFlow+flow, task) })
+		r.Loop.Post(func() { r.addOnceParsed(r.Shard.UnparsedModelOf(req), firstInstanceFlow+flow, task) })
 		return 0, true
 	}
 	r.small.Add(flow, &fair.Task{Bytes: req.SizeVT(), Slice: smallSlice, Drop: drop})
@@ -253,11 +253,11 @@ func (r *readScheduler) overdue() func() bool {
 }
 
 func (r *readScheduler) readFeed(req *api.ReadFeed, reply replica.Reply) {
-	read := r.view.ReadFeed(req)
+	read := r.View.ReadFeed(req)
 	r.large.Add(feedFlow, &fair.Task{
 		Bytes: req.SizeVT(),
 		Slice: func() (time.Duration, bool) {
-			if r.shard.LacksRollback(r.Node.Losses()) { // Until then, it cannot be told what a cursor's number means.
+			if r.Shard.LacksRollback(r.Node.Losses()) { // Until then, it cannot be told what a cursor's number means.
 				return costOfWaiting, false
 			}
 			read.Overdue = r.overdue()
@@ -287,7 +287,7 @@ type indexRead struct {
 // refusesPosition answers a read that must reflect commits which the shard has lost, and reports whether it has.
 func (r *readScheduler) refusesPosition(minPosition []*api.Progress, reply replica.Reply) bool {
 	for _, p := range minPosition {
-		if _, tookBack := r.shard.TookBack(p.Cursor()); tookBack && r.concerns(p) {
+		if _, tookBack := r.Shard.TookBack(p.Cursor()); tookBack && r.concerns(p) {
 			reply(wire.Done(api.Failure(api.Code_INVALID_STATE, "minPosition reflects writes that a restore or an accepted loss has taken back: ask again without it"), nil))
 			return true
 		}
@@ -296,11 +296,11 @@ func (r *readScheduler) refusesPosition(minPosition []*api.Progress, reply repli
 }
 
 func (r *readScheduler) concerns(p *api.Progress) bool {
-	return p.FirstSlot <= r.shard.Slots.Last && r.shard.Slots.First <= p.LastSlot
+	return p.FirstSlot <= r.Shard.Slots.Last && r.Shard.Slots.First <= p.LastSlot
 }
 
 func (r *readScheduler) newIndexRead(minPosition []*api.Progress, reply replica.Reply) indexRead {
-	read := indexRead{readScheduler: r, reply: reply, change: r.shard.LastChange()}
+	read := indexRead{readScheduler: r, reply: reply, change: r.Shard.LastChange()}
 	for _, p := range minPosition {
 		if r.concerns(p) {
 			read.change = max(read.change, p.Change)
@@ -311,18 +311,18 @@ func (r *readScheduler) newIndexRead(minPosition []*api.Progress, reply replica.
 
 // indexIsReady first lets the view catch up.
 func (r *indexRead) indexIsReady() bool {
-	if !r.viewPaused && !r.view.Reflects(r.change) {
-		r.view.Follow()
+	if !r.ViewPaused && !r.View.Reflects(r.change) {
+		r.View.Follow()
 	}
-	return r.view.Reflects(r.change)
+	return r.View.Reflects(r.change)
 }
 
 // statisticsAreReady first lets them catch up.
 func (r *indexRead) statisticsAreReady() bool {
-	if !r.viewPaused && !r.view.StatisticsReflect(r.change) {
-		r.view.FollowStatistics()
+	if !r.ViewPaused && !r.View.StatisticsReflect(r.change) {
+		r.View.FollowStatistics()
 	}
-	return r.view.StatisticsReflect(r.change)
+	return r.View.StatisticsReflect(r.change)
 }
 
 func (r *indexRead) drop(why fair.Reason) {
@@ -339,11 +339,11 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 	}
 	read := r.newIndexRead(req.MinPosition, reply)
 	slice := func() (time.Duration, bool) {
-		read.behind = !read.indexIsReady() || !r.view.Countable()
+		read.behind = !read.indexIsReady() || !r.View.Countable()
 		if read.behind {
 			return costOfWaiting, false
 		}
-		counts := r.view.Count(req, r.env.Now())
+		counts := r.View.Count(req, r.Env.Now())
 		read.behind = counts == nil
 		if read.behind {
 			return costOfWaiting, false
@@ -355,9 +355,9 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 
 func (r *readScheduler) owesRecount() bool {
 	if r.minGeneration == 0 {
-		r.minGeneration = r.view.HurryRecount()
+		r.minGeneration = r.View.HurryRecount()
 	}
-	return r.view.StatisticsGeneration() < r.minGeneration
+	return r.View.StatisticsGeneration() < r.minGeneration
 }
 
 func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
@@ -365,7 +365,7 @@ func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
 		return
 	}
 	read := r.newIndexRead(req.MinPosition, reply)
-	statistics := r.view.ReadStatistics(req, r.env.Now())
+	statistics := r.View.ReadStatistics(req, r.Env.Now())
 	slice := func() (time.Duration, bool) {
 		read.behind = !read.statisticsAreReady() || r.owesRecount() || statistics.AwaitsIndex()
 		if read.behind {
@@ -407,13 +407,13 @@ func flowOfSearch(req *api.Search) int {
 
 func (r *searchRead) slice() (cost time.Duration, done bool) {
 	if r.search == nil {
-		r.search = r.view.Search(r.req)
+		r.search = r.View.Search(r.req)
 		r.search.BlockLimit = r.blockLimit
 	}
 	if r.search.NeedsIndex() {
 		r.behind = !r.indexIsReady()
 	} else {
-		r.behind = r.shard.LastChange() < r.change
+		r.behind = r.Shard.LastChange() < r.change
 	}
 	r.behind = r.behind || r.search.NeedsStatistics() && !r.statisticsAreReady()
 	if r.behind {
@@ -442,7 +442,7 @@ func (r *searchRead) answer() *api.Response {
 
 // drop answers a search that has run out of time with what it has found, and where to go on.
 func (r *searchRead) drop(why fair.Reason) {
-	if why == fair.TimedOut && r.search != nil && r.search.Begun() && (!r.search.NeedsIndex() || r.view.Reflects(r.change)) {
+	if why == fair.TimedOut && r.search != nil && r.search.Begun() && (!r.search.NeedsIndex() || r.View.Reflects(r.change)) {
 		sendAnswer(r.reply, r.answer())
 	} else {
 		r.indexRead.drop(why)

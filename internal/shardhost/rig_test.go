@@ -18,6 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -34,6 +35,8 @@ type rig struct {
 	clock *looptest.Manual
 	rows  *store.Store
 	host  *Host
+	// parsers, if set, are those of the next host.
+	parsers *Parsers
 
 	latency  time.Duration
 	commands [][]byte
@@ -91,7 +94,7 @@ func newRigOn(t testing.TB, disk vfs.FS) *rig {
 // open makes a new leader on the rig's rows.
 func (r *rig) open() {
 	var err error
-	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
+	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters), Parsers: r.parsers})
 	require.NoError(r.t, err)
 	r.host.Lead()
 }
@@ -122,7 +125,7 @@ func (r *rig) work(span time.Duration) (jobs int) {
 	return jobs
 }
 
-func (r *rig) timersLeft() bool { return r.host.shard.FirstTimer() != shard.Never }
+func (r *rig) timersLeft() bool { return r.host.Shard.FirstTimer() != shard.Never }
 
 func (r *rig) Propose(ticket flow.Ticket, command []byte, reply replica.Reply) {
 	r.tickets = append(r.tickets, ticket)
@@ -179,7 +182,7 @@ func (*rig) CountReplies(int, int)            {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 
-func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Ack, Outcome)) {
+func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Ack, term.Outcome)) {
 	r.t.Error("a shard that has every slot has sent an envelope")
 }
 

@@ -48,7 +48,7 @@ func (s *scheduleSync) behind() bool {
 
 // refresh looks through all the schedules if the catalog has changed, and otherwise through those that owe occurrences.
 func (s *scheduleSync) refresh() {
-	all, version := s.leader.Node.Schedules(s.leader.shard.Slots, s.version)
+	all, version := s.leader.Node.Schedules(s.leader.Shard.Slots, s.version)
 	processes := s.owing
 	s.owing = nil
 	if version != s.version {
@@ -56,7 +56,7 @@ func (s *scheduleSync) refresh() {
 		s.outdated = map[string]*record.Schedule{}
 		s.queue = nil
 		s.orders = map[string][]*record.Schedule{}
-		for _, schedule := range append(all, s.leader.shard.EndUnlistedSchedules(all, version)...) {
+		for _, schedule := range append(all, s.leader.Shard.EndUnlistedSchedules(all, version)...) {
 			s.orders[schedule.ProcessId] = append(s.orders[schedule.ProcessId], schedule)
 		}
 		processes = slices.Sorted(maps.Keys(s.orders))
@@ -70,7 +70,7 @@ func (s *scheduleSync) refresh() {
 func (s *scheduleSync) review(processID string) {
 	before := s.outdated[processID]
 	delete(s.outdated, processID)
-	switch next, isEarly := s.leader.shard.NextOrder(s.orders[processID]); {
+	switch next, isEarly := s.leader.Shard.NextOrder(s.orders[processID]); {
 	case isEarly:
 		s.owing = append(s.owing, processID)
 	case next == nil:
@@ -93,7 +93,7 @@ func (s *scheduleSync) poll() {
 		return
 	}
 	s.busy = true
-	s.leader.proposeAs(flow.Ticket{Flow: scheduleFlow}, &record.Command{Schedules: next}, func(applied bool) {
+	s.leader.ProposeAs(flow.Ticket{Flow: scheduleFlow}, &record.Command{Schedules: next}, func(applied bool) {
 		s.busy = false
 		if applied {
 			s.leader.timers.alarm.Within(0)

@@ -1,6 +1,8 @@
 package shardhost
 
-import "github.com/millrace-io/millrace/internal/schema/record"
+import (
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
 
 // maxStartEventBytes bounds what startEventSync logs at once. A single model may be larger.
 const maxStartEventBytes = 256 << 10
@@ -19,7 +21,7 @@ func (s *startEventSync) poll() {
 	if s.proposing {
 		return
 	}
-	state := s.leader.shard
+	state := s.leader.Shard
 	wanted, isWhole := s.leader.Node.StartEvents(state.Slots, state.StartEventsVersion(), state.StartEventsNewerThan())
 	if wanted == nil {
 		return
@@ -63,9 +65,9 @@ func (s *startEventSync) propose(commands ...*record.Command) {
 	s.proposing = true
 	last := len(commands) - 1
 	for _, cmd := range commands[:last] {
-		s.leader.propose(cmd, func(bool) {})
+		s.leader.Propose(cmd, func(bool) {})
 	}
-	s.leader.propose(commands[last], func(applied bool) {
+	s.leader.Propose(commands[last], func(applied bool) {
 		s.proposing = false
 		if applied {
 			s.poll()

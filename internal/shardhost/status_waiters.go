@@ -24,15 +24,15 @@ type statusWaiters struct {
 func (r *statusWaiters) mayLag(req *api.Request) bool {
 	key, _ := req.Target()
 	if req.GetGetSignal() == nil {
-		return r.shard.IsInFlight(key)
+		return r.Shard.IsInFlight(key)
 	}
-	return r.shard.SignalMayLag(key, len(r.outbox.unlogged[key]) > 0 || keys.Block(key) <= r.inherited)
+	return r.Shard.SignalMayLag(key, len(r.outbox.unlogged[key]) > 0 || keys.Block(key) <= r.inherited)
 }
 
 // read returns the answer, or else nil and replies later.
 func (r *statusWaiters) read(req *api.Request, reply replica.Reply) *api.Response {
 	if !r.mayLag(req) {
-		return r.shard.Read(req, r.env.Now())
+		return r.Shard.Read(req, r.Env.Now())
 	}
 	if len(r.waiting) == maxStatusWaiters {
 		return statusUnknown()

@@ -43,8 +43,8 @@ type sweepGroup struct {
 // committed lets go of the rows that the sweeps have passed but left as they were, and reads on.
 func (r *sweepReader) committed() {
 	before := len(r.groups)
-	for len(r.groups) > 0 && r.shard.IsSwept(r.groups[0].cursor) {
-		r.env.Store().Release(r.groups[0].rows)
+	for len(r.groups) > 0 && r.Shard.IsSwept(r.groups[0].cursor) {
+		r.Env.Store().Release(r.groups[0].rows)
 		r.groups[0].swept = true
 		r.bytes -= r.groups[0].bytes
 		r.groups = r.groups[1:]
@@ -55,9 +55,9 @@ func (r *sweepReader) committed() {
 }
 
 func (r *sweepReader) poll() {
-	horizon := r.env.Now() + readAheadBy.Milliseconds()
+	horizon := r.Env.Now() + readAheadBy.Milliseconds()
 	for room := maxSweepReads - r.pending; room > 0 && r.hasRoom(); room-- {
-		first, cursor := r.shard.UpcomingSweeps(r.cursor, horizon, rowsPerRead)
+		first, cursor := r.Shard.UpcomingSweeps(r.cursor, horizon, rowsPerRead)
 		if cursor == nil {
 			return
 		}
@@ -73,7 +73,7 @@ func (r *sweepReader) poll() {
 }
 
 func (r *sweepReader) hasRoom() bool {
-	return len(r.groups) < sweepGroupsAhead && r.bytes < maxSweepBytes && r.env.Store().CanKeep()
+	return len(r.groups) < sweepGroupsAhead && r.bytes < maxSweepBytes && r.Env.Store().CanKeep()
 }
 
 // A sweepTrail is the first row that a sweep reads, and the latest that it has led to.
@@ -93,7 +93,7 @@ func (r *sweepReader) follow(g *sweepGroup, trails []sweepTrail) {
 			return
 		}
 		for _, row := range rows {
-			size := len(r.env.Store().Kept(row))
+			size := len(r.Env.Store().Kept(row))
 			g.bytes += size
 			r.bytes += size
 		}
@@ -102,7 +102,7 @@ func (r *sweepReader) follow(g *sweepGroup, trails []sweepTrail) {
 			if !r.isAtHand(t.row) {
 				continue
 			}
-			if next := r.shard.SweptWith(t.first, t.row); next != nil {
+			if next := r.Shard.SweptWith(t.first, t.row); next != nil {
 				further = append(further, sweepTrail{t.first, next})
 			}
 		}
@@ -114,14 +114,14 @@ func (r *sweepReader) follow(g *sweepGroup, trails []sweepTrail) {
 
 // isAtHand reports whether a row can be decoded without waiting for the disk, and is small enough for that.
 func (r *sweepReader) isAtHand(row []byte) bool {
-	return !r.env.Store().IsCold(row) && len(r.env.Store().Kept(row)) <= maxFollowedBytes
+	return !r.Env.Store().IsCold(row) && len(r.Env.Store().Kept(row)) <= maxFollowedBytes
 }
 
 // read leaves the followers out, since they delete a row without reading it.
 func (r *sweepReader) read(rows [][]byte, done func()) {
-	reading := r.env.ReadAheadHere(rows, func() {
+	reading := r.Env.ReadAheadHere(rows, func() {
 		r.pending--
-		if !r.ended {
+		if !r.Ended() {
 			done()
 			r.poll()
 		}

@@ -41,7 +41,7 @@ func (v *coldTimerScan) advance() {
 	}
 	if v.cold == nil {
 		v.cold = make([]int, scanSpan/time.Second)
-		v.from = v.leader.env.Now() + readAheadBy.Milliseconds()
+		v.from = v.leader.Env.Now() + readAheadBy.Milliseconds()
 		v.process = 0
 		v.cursor = nil
 	}
@@ -55,8 +55,8 @@ func (v *coldTimerScan) advance() {
 
 // count reports whether it has come to the end of the last queue.
 func (v *coldTimerScan) count() (finished bool) {
-	s := v.leader.shard
-	rows := v.leader.env.Store()
+	s := v.leader.Shard
+	rows := v.leader.Env.Store()
 	until := v.from + scanSpan.Milliseconds()
 	scans := readAheadQueues
 	left := scanRows
@@ -87,7 +87,7 @@ func (v *coldTimerScan) count() (finished bool) {
 
 // plan moves the horizon beyond each second whose timers, with all before them, cannot wait for the next survey.
 func (v *coldTimerScan) plan() {
-	now := v.leader.env.Now()
+	now := v.leader.Env.Now()
 	total := 0
 	for second, count := range v.cold {
 		if count <= steadyTimers {

@@ -35,7 +35,7 @@ type versionWaiter struct {
 func (r *versionWaiters) read(req *api.Request, reply replica.Reply) *api.Response {
 	op := req.GetGetView()
 	var summary *api.View
-	switch kept := r.shard.Visit(op.InstanceKey, func(kept shard.Kept) { summary = kept.View() }); {
+	switch kept := r.Shard.Visit(op.InstanceKey, func(kept shard.Kept) { summary = kept.View() }); {
 	case !kept:
 		return api.Failure(api.Code_NOT_FOUND, "there is no process instance with key %d: it never existed, or is no longer kept", op.InstanceKey)
 	case summary.JournalVersion >= op.MinVersion:
@@ -53,7 +53,7 @@ func (r *versionWaiters) committed() {
 	if len(r.waiting) == 0 {
 		return
 	}
-	r.changes = r.shard.AppendChanges(r.changes[:0], r.shard.LastChange())
+	r.changes = r.Shard.AppendChanges(r.changes[:0], r.Shard.LastChange())
 	reached := make(map[uint64]uint64, len(r.changes))
 	for _, c := range r.changes {
 		reached[c.Instance] = c.Version

@@ -1,6 +1,8 @@
 package shardhost
 
-import "time"
+import (
+	"time"
+)
 
 const (
 	// viewEvery lets steps gather, so that each page of the index is written once for
@@ -12,19 +14,19 @@ const (
 
 // scheduleView arranges for the view to advance, if it has anything to do.
 func (h *Host) scheduleView() {
-	h.Counters.setViewLag(h.ID, h.view.Lag())
-	if h.viewScheduled || h.viewPaused || h.view.Idle() {
+	h.config.Counters.setViewLag(h.ID, h.View.Lag())
+	if h.viewScheduled || h.ViewPaused || h.View.Idle() {
 		return
 	}
 	wait := viewEvery
-	if h.view.Busy() {
+	if h.View.Busy() {
 		wait = viewPause
 	}
 	h.viewScheduled = true
-	h.loop.After(wait, func() {
+	h.Loop.After(wait, func() {
 		h.viewScheduled = false
-		if !h.viewPaused {
-			h.view.Advance()
+		if !h.ViewPaused {
+			h.View.Advance()
 			h.scheduleView()
 		}
 	})
@@ -39,8 +41,8 @@ func (l *leaderState) reportTotals(now time.Duration) {
 		return
 	}
 	l.nextTotals = now + totalsEvery
-	if totals := l.view.Totals(); totals != nil {
-		l.Counters.setTotals(l.ID, totals)
+	if totals := l.View.Totals(); totals != nil {
+		l.counters.setTotals(l.ID, totals)
 	}
 }
 
@@ -65,11 +67,11 @@ type ViewStatus struct {
 // SteerView carries out an operator's order, and returns the view's status.
 func (h *Host) SteerView(order ViewOrder) ViewStatus {
 	if order != "" {
-		h.viewPaused = order == PauseView
+		h.ViewPaused = order == PauseView
 	}
 	if order == RebuildView {
-		h.view.Rebuild()
+		h.View.Rebuild()
 	}
 	h.scheduleView()
-	return ViewStatus{h.view.Lag(), h.viewPaused, h.view.Rebuilding()}
+	return ViewStatus{h.View.Lag(), h.ViewPaused, h.View.Rebuilding()}
 }

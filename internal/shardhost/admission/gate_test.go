@@ -1,4 +1,4 @@
-package shardhost
+package admission
 
 import (
 	"fmt"
@@ -13,10 +13,14 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-const costlyAlarmClock = "price: scriptTask; script n =count(for i in 1..1000 return i)\nring: intermediateCatchEvent; date =due\nstart -> price -> ring -> end"
+const (
+	alarmClock       = "ring: intermediateCatchEvent; date =due\nstart -> ring -> end"
+	costlyAlarmClock = "price: scriptTask; script n =count(for i in 1..1000 return i)\nring: intermediateCatchEvent; date =due\nstart -> price -> ring -> end"
+)
 
 // hotTime is a day after the beginning of a test.
 var hotTime = looptest.Epoch.Add(24 * time.Hour).UnixMilli()
@@ -34,12 +38,12 @@ func (c *countingClock) Wall() time.Time {
 
 // gatesWithHotSpots returns the gates of a node's shards, on each of which every process has a crowd at hotTime.
 // A process's number is also that of its definition, and the first is 1.
-func gatesWithHotSpots(t *testing.T, shards int, sketches ...string) (*countingClock, []*startGate, []*bpmn.Process) {
+func gatesWithHotSpots(t *testing.T, shards int, sketches ...string) (*countingClock, []*Gate, []*bpmn.Process) {
 	clock := new(countingClock)
 	budget := new(PreviewBudget)
-	var gates []*startGate
+	var gates []*Gate
 	for range shards {
-		gates = append(gates, &startGate{runtime: clock, budget: budget})
+		gates = append(gates, &Gate{replica: &term.Replica{Runtime: clock}, budget: budget})
 	}
 	var models []*bpmn.Process
 	for n, sketch := range sketches {
@@ -53,7 +57,7 @@ func gatesWithHotSpots(t *testing.T, shards int, sketches ...string) (*countingC
 	return clock, gates, models
 }
 
-func (g *startGate) refuses(process, definition uint64, command []byte) bool {
+func (g *Gate) refuses(process, definition uint64, command []byte) bool {
 	_, ok := g.reserve(process, definition, command)
 	return !ok
 }

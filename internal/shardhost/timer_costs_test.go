@@ -2,6 +2,7 @@ package shardhost
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -63,15 +64,6 @@ func TestCostlyStepsThatFitGetNoStartRefused(t *testing.T) {
 	}
 }
 
-func TestAFewCostlyInstancesDoNotSetAForecast(t *testing.T) {
-	var f forecast
-	for n := range 30 {
-		f.learn([]int64{1_000_000, 100, 100, 100}[n%4], time.Second)
-		require.Zero(t, f.work)
-		require.Zero(t, f.takes)
-	}
-}
-
 // The second instance has a long journal, and so stays decoded in memory.
 func TestARehearsalLeavesItsInstanceAsItWas(t *testing.T) {
 	for _, items := range []int{1, 200} {
@@ -80,12 +72,12 @@ func TestARehearsalLeavesItsInstanceAsItWas(t *testing.T) {
 			"ship: serviceTask; job ship\nstart -> each -> ring -> price -> ship", price, items))
 		key := r.offer(definition, 1, at(r.Now()+time.Minute.Milliseconds()))[0]
 		waitsFor := func() string {
-			return r.host.shard.Read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}, r.Now()).GetInstance().Waits[0].Kind
+			return r.host.Shard.Read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}, r.Now()).GetInstance().Waits[0].Kind
 		}
 		r.clock.Advance(time.Second)
-		require.Len(t, r.host.leader.costEstimator.forecasts, 1)
-		for _, f := range r.host.leader.costEstimator.forecasts {
-			require.Equal(t, 1, f.dryRuns)
+		require.Equal(t, 1, r.forecasts().Len())
+		for _, f := range r.forecasts().Seq2() {
+			require.EqualValues(t, 1, f.Elem().FieldByName("dryRuns").Int())
 		}
 		require.Equal(t, "TIMER", waitsFor())
 		r.clock.Advance(time.Minute)
@@ -103,8 +95,8 @@ func TestRehearsalsTakeASmallShareOfTheLeader(t *testing.T) {
 		}
 	}
 	var spent time.Duration
-	for _, f := range r.host.leader.costEstimator.forecasts {
-		spent += time.Duration(f.dryRuns) * time.Duration(f.samples[0]) * 10 * time.Nanosecond
+	for _, f := range r.forecasts().Seq2() {
+		spent += time.Duration(f.Elem().FieldByName("dryRuns").Int()*f.Elem().FieldByName("samples").Index(0).Int()) * 10 * time.Nanosecond
 	}
 	require.InDelta(t, (r.clock.Now()-began+dryRunBurst)/100, spent, float64(10*time.Millisecond))
 }
@@ -159,4 +151,8 @@ func cheapOnesAdmittedAfter(t *testing.T, cheap, costly int) int {
 		require.Len(t, r.offer(definition, 1, at(tomorrow+1)), 1)
 	}
 	return len(r.offer(definition, 3000, at(tomorrow)))
+}
+
+func (r *rig) forecasts() reflect.Value {
+	return peek(r.host.leader.admission, "costEstimator", "forecasts")
 }

@@ -1,10 +1,11 @@
-package shardhost
+package admission
 
 import (
 	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 	maxHotSpots = 4096
 )
 
-// A timerAdmission finds the times at which more timers are due than the shard can fire in time.
+// A HotSpotDetector finds the times at which more timers are due than the shard can fire in time.
 //
 // The problem: a start is cheap, and its timer may be due in a month, together with a million others. Once that timer is set
 // it must fire within 5 s, and cannot be taken back. So the start has to be refused.
@@ -41,11 +42,13 @@ const (
 //  2. As bookings are added, the leader reviews the seconds around the latest one. It works out how far behind the
 //     shard would fall there, on a node that has taken over as many shards again.
 //  3. If that is too far, and the booking's process has a real part in it, those seconds are a crowd for that process.
-//     The startGate refuses the starts that would add to it.
+//     The Gate refuses the starts that would add to it.
 //
 // All this is the leader's own opinion, and decides only what is logged. The next leader forms its own from the bookings.
-type timerAdmission struct {
-	leader *leaderState
+type HotSpotDetector struct {
+	leader        *term.Term
+	gate          *Gate
+	costEstimator costEstimator
 	// unreviewed is the work that has been booked since the last review.
 	unreviewed int64
 	// hotSpots has the one first that was reviewed longest ago.
@@ -65,20 +68,32 @@ type hotSpot struct {
 
 func (c *hotSpot) covers(due int64) bool { return c.first <= due && due <= c.last }
 
-// newTimerAdmission reviews the first booking of the term, which may add to a crowd that an earlier leader knew.
-func newTimerAdmission(l *leaderState) *timerAdmission {
-	return &timerAdmission{leader: l, unreviewed: shard.Never / 2}
+// NewHotSpotDetector reviews the first booking of the term, which may add to a crowd that an earlier leader knew.
+func NewHotSpotDetector(t *term.Term, gate *Gate) *HotSpotDetector {
+	return &HotSpotDetector{leader: t, gate: gate, costEstimator: costEstimator{leader: t, gate: gate}, unreviewed: shard.Never / 2}
 }
 
-// committed is given the bookings of each commit.
-func (a *timerAdmission) committed(sampled []shard.TimerSample) {
+// Committed learns from the timers that a commit has set, and adds their predicted cost to its usage.
+func (a *HotSpotDetector) Committed(effects *shard.Effects) {
+	a.costEstimator.committed(effects)
+	a.addSamples(effects.Sampled)
+}
+
+// Tick renews the estimates and the hot spots.
+func (a *HotSpotDetector) Tick(now time.Duration) {
+	a.costEstimator.tick(now)
+	a.recheck(now)
+}
+
+// addSamples takes those that a commit has added to the timer histogram.
+func (a *HotSpotDetector) addSamples(sampled []shard.TimerSample) {
 	speed := a.speed()
 	if speed == 0 {
 		return
 	}
 	var latest *shard.TimerSample
 	for n, b := range sampled {
-		if !a.leader.gate.sampled(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
+		if !a.gate.sampled(a.leader.ProcessOf(b.Definition), b, a.leader.Shard.CachedModel) {
 			a.unreviewed += a.firing(b) + a.stepsAfter(b, speed)
 			latest = &sampled[n]
 		}
@@ -92,34 +107,34 @@ func (a *timerAdmission) committed(sampled []shard.TimerSample) {
 }
 
 // speed returns the work in a second that the shard can count on.
-func (a *timerAdmission) speed() int64 { return int64(a.leader.env.Pace().Assured) }
+func (a *HotSpotDetector) speed() int64 { return int64(a.leader.Env.Pace().Assured) }
 
 // firing returns what it takes to fire a booking's timers.
-func (a *timerAdmission) firing(b shard.TimerSample) int64 {
-	if a.leader.env.Pace().Cold && !b.Soon {
+func (a *HotSpotDetector) firing(b shard.TimerSample) int64 {
+	if a.leader.Env.Pace().Cold && !b.Soon {
 		return b.Work * coldSlowdown
 	}
 	return b.Work
 }
 
 // stepsAfter returns the work of the steps after them, which cold stores do not slow.
-func (a *timerAdmission) stepsAfter(b shard.TimerSample, speed int64) int64 {
-	return min(a.leader.costEstimator.stepsAfter(b), workIn(fireWithin, speed)/fewestInHotSpot)
+func (a *HotSpotDetector) stepsAfter(b shard.TimerSample, speed int64) int64 {
+	return min(a.costEstimator.stepsAfter(b), workIn(fireWithin, speed)/fewestInHotSpot)
 }
 
 func workIn(span time.Duration, speed int64) int64 { return speed * span.Milliseconds() / 1000 }
 
-func (a *timerAdmission) add(c *hotSpot) {
+func (a *HotSpotDetector) add(c *hotSpot) {
 	if len(a.hotSpots) == maxHotSpots {
-		a.leader.gate.remove(a.hotSpots[0])
+		a.gate.remove(a.hotSpots[0])
 		a.hotSpots = a.hotSpots[1:]
 	}
 	a.hotSpots = append(a.hotSpots, c)
-	a.leader.gate.add(c, a.leader.shard.CachedModel(c.cause.Definition))
+	a.gate.add(c, a.leader.Shard.CachedModel(c.cause.Definition))
 }
 
-// tick drops the crowds that have passed or have thinned out.
-func (a *timerAdmission) tick(now time.Duration) {
+// recheck drops the crowds that have passed or have thinned out.
+func (a *HotSpotDetector) recheck(now time.Duration) {
 	if len(a.hotSpots) == 0 || now < a.recheckAt {
 		return
 	}
@@ -127,36 +142,36 @@ func (a *timerAdmission) tick(now time.Duration) {
 	oldest := a.hotSpots[0]
 	a.hotSpots = append(a.hotSpots[1:], oldest)
 	thinned := a.review(oldest.cause, a.speed()) == nil
-	passed := a.leader.env.Now()
+	passed := a.leader.Env.Now()
 	a.hotSpots = slices.DeleteFunc(a.hotSpots, func(c *hotSpot) bool {
 		gone := c.last < passed || c == oldest && thinned
 		if gone {
-			a.leader.gate.remove(c)
+			a.gate.remove(c)
 		}
 		return gone
 	})
 }
 
 // review returns the crowd that a booking is part of, or nil.
-func (a *timerAdmission) review(cause shard.TimerSample, speed int64) *hotSpot {
-	process := a.leader.processOf(cause.Definition)
+func (a *HotSpotDetector) review(cause shard.TimerSample, speed int64) *hotSpot {
+	process := a.leader.ProcessOf(cause.Definition)
 	var found *hotSpot
 	var period busyPeriod
-	isCostly := a.leader.costEstimator.stepsAfter(cause) >= costlyStep*shard.TimersPerSample
+	isCostly := a.costEstimator.stepsAfter(cause) >= costlyStep*shard.TimersPerSample
 	endPeriod := func() {
 		c := &hotSpot{process: process, first: period.first - hotSpotMargin.Milliseconds(), last: period.lastUnfit + hotSpotMargin.Milliseconds(), cause: cause}
 		if period.lastUnfit != 0 && c.covers(cause.Due) && a.hasPartIn(process, &period, speed) {
 			found = c
 		}
 	}
-	from := max(cause.Due-reviewSpan.Milliseconds(), a.leader.shard.Passed()-fireWithin.Milliseconds())
-	a.leader.shard.VisitTimerSamples(from, cause.Due+reviewSpan.Milliseconds(), func(b shard.TimerSample) {
+	from := max(cause.Due-reviewSpan.Milliseconds(), a.leader.Shard.Passed()-fireWithin.Milliseconds())
+	a.leader.Shard.VisitTimerSamples(from, cause.Due+reviewSpan.Milliseconds(), func(b shard.TimerSample) {
 		if period.samples == nil || b.Due > period.doneAt(speed) {
 			endPeriod()
 			period = busyPeriod{first: b.Due, samples: map[uint64]sampled{}}
 		}
 		b.Work = a.firing(b)
-		if steps := a.stepsAfter(b, speed); steps > 0 && (isCostly || a.leader.processOf(b.Definition) == process) {
+		if steps := a.stepsAfter(b, speed); steps > 0 && (isCostly || a.leader.ProcessOf(b.Definition) == process) {
 			b.Work += steps // Those of other processes give way to a process with modest steps.
 		}
 		period.add(b, speed)
@@ -165,11 +180,11 @@ func (a *timerAdmission) review(cause shard.TimerSample, speed int64) *hotSpot {
 	return found
 }
 
-func (a *timerAdmission) hasPartIn(process uint64, period *busyPeriod, speed int64) bool {
+func (a *HotSpotDetector) hasPartIn(process uint64, period *busyPeriod, speed int64) bool {
 	var own sampled
 	processes := map[uint64]bool{}
 	for definition, b := range period.samples {
-		of := a.leader.processOf(definition)
+		of := a.leader.ProcessOf(definition)
 		processes[of] = true
 		if of == process {
 			own = sampled{own.count + b.count, own.work + b.work}

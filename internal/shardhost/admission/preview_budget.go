@@ -1,4 +1,4 @@
-package shardhost
+package admission
 
 import (
 	"maps"
@@ -12,7 +12,7 @@ const (
 	processBurst, nodeBurst = 100 * time.Millisecond, 400 * time.Millisecond
 )
 
-// A PreviewBudget bounds the time that a lane spends on previews of starts; see startGate. All its shards share one, because
+// A PreviewBudget bounds the time that a lane spends on previews of starts; see Gate. All its shards share one, because
 // they share its loop, to which it belongs. The processes that use it get equal parts.
 type PreviewBudget struct {
 	// restedAt is when all previews so far have been paid for.

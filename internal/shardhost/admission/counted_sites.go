@@ -1,4 +1,4 @@
-package shardhost
+package admission
 
 import (
 	"maps"
@@ -7,6 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // A countedSite has timers that lead to steps of which a few dozen fill the 5 s, because they are costly or the machine is slow.
 //
 // The bookings are too coarse for those: they are a sample, are weighed by the meter, and know nothing of the starts that are on their
-// way. So the startGate counts such timers one by one, from when their starts are logged, and weighs them by the time that their rehearsals took.
+// way. So the Gate counts such timers one by one, from when their starts are logged, and weighs them by the time that their rehearsals took.
 type countedSite struct {
 	process uint64
 	model   *bpmn.Process
@@ -44,14 +45,14 @@ func (s *countedSite) add(due int64) {
 
 func (s *countedSite) note(change shard.TimerChange) {
 	if change.Removed {
-		countDown(s.timers, slotOf(change.Due))
+		term.CountDown(s.timers, slotOf(change.Due))
 	} else {
 		s.add(change.Due)
 	}
 }
 
 // openSite begins to count a site's timers, from those among a commit's changes on. It reports false if there is no room.
-func (g *startGate) openSite(at shard.TimerSite, site *countedSite, changes []shard.TimerChange) bool {
+func (g *Gate) openSite(at shard.TimerSite, site *countedSite, changes []shard.TimerChange) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.sites) == maxCountedSites {
@@ -69,15 +70,15 @@ func (g *startGate) openSite(at shard.TimerSite, site *countedSite, changes []sh
 }
 
 // reviewSites lets a function change each site, and say whether that is still to be counted.
-func (g *startGate) reviewSites(keep func(shard.TimerSite, *countedSite) bool) {
+func (g *Gate) reviewSites(keep func(shard.TimerSite, *countedSite) bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	maps.DeleteFunc(g.sites, func(at shard.TimerSite, site *countedSite) bool { return !keep(at, site) })
 	g.noteUse()
 }
 
-// committed must be called before the commit's starts are answered, which ends their reservations.
-func (g *startGate) committed(changes []shard.TimerChange) {
+// Committed must be called before the commit's starts are answered, which ends their reservations.
+func (g *Gate) Committed(changes []shard.TimerChange) {
 	if !g.inUse.Load() {
 		return
 	}
@@ -91,7 +92,7 @@ func (g *startGate) committed(changes []shard.TimerChange) {
 }
 
 // countedModel returns the model of a definition that has counted sites, and until when one of them is doubted.
-func (g *startGate) countedModel(definition uint64) (model *bpmn.Process, suspectUntil time.Duration) {
+func (g *Gate) countedModel(definition uint64) (model *bpmn.Process, suspectUntil time.Duration) {
 	for at, site := range g.sites {
 		if at.Definition == definition {
 			model = site.model
@@ -102,7 +103,7 @@ func (g *startGate) countedModel(definition uint64) (model *bpmn.Process, suspec
 }
 
 // count is the part of reserve for the counted sites. It adds its own work to that of the preview.
-func (g *startGate) count(definition uint64, timers []process.PreviewedTimer, work *int) (release func(), ok bool) {
+func (g *Gate) count(definition uint64, timers []process.PreviewedTimer, work *int) (release func(), ok bool) {
 	var wanted []reservation
 	for _, timer := range timers {
 		r := reservation{g.sites[shard.TimerSite{Definition: definition, Element: timer.Element}], timer.Due}
@@ -112,7 +113,7 @@ func (g *startGate) count(definition uint64, timers []process.PreviewedTimer, wo
 		if len(wanted) == 0 || r != wanted[len(wanted)-1] && len(wanted) < maxJudgedTimers {
 			*work += len(g.sites) * 2 * slotsAround
 			if !g.hasRoom(r.site.process, slotOf(r.due)) {
-				r.site.suspectUntil = g.runtime.Now() + suspectFor
+				r.site.suspectUntil = g.replica.Runtime.Now() + suspectFor
 				return nil, false
 			}
 		}
@@ -129,7 +130,7 @@ type reservation struct {
 	due  int64
 }
 
-func (g *startGate) addReservations(reservations []reservation) (release func()) {
+func (g *Gate) addReservations(reservations []reservation) (release func()) {
 	for _, r := range reservations {
 		r.site.add(r.due)
 	}
@@ -137,13 +138,13 @@ func (g *startGate) addReservations(reservations []reservation) (release func())
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		for _, r := range reservations {
-			countDown(r.site.timers, slotOf(r.due))
+			term.CountDown(r.site.timers, slotOf(r.due))
 		}
 	}
 }
 
 // hasRoom reports whether the shard keeps up around a slot, or else the process has only a small part in that.
-func (g *startGate) hasRoom(owner uint64, slot int64) bool {
+func (g *Gate) hasRoom(owner uint64, slot int64) bool {
 	var all, own stepsAround
 	processes := map[uint64]bool{owner: true}
 	for _, site := range g.sites {

@@ -1,4 +1,4 @@
-package shardhost
+package admission
 
 import (
 	"cmp"
@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -25,15 +25,15 @@ const (
 	previewWork, previewBytesPerWork = 300, 8
 )
 
-// A startGate refuses the starts that would add timers to a crowd; see timerAdmission. The apply loop tells it of
+// A Gate refuses the starts that would add timers to a crowd; see HotSpotDetector. The apply loop tells it of
 // the crowds, and the control loop asks it about each start that is about to be logged.
 //
 // A start does not say when its timers will be due. So while a process has a crowd, the gate previews the first step of
 // each of its starts, and lets those pass whose timers are due at other times. It cannot foresee a timer that a later
 // step sets, or one of an instance that a message or a call starts. If such timers join a crowd, it refuses all the
 // starts of their process for a while.
-type startGate struct {
-	runtime loop.Runtime
+type Gate struct {
+	replica *term.Replica
 	budget  *PreviewBudget
 	// inUse spares a shard without crowds or counted sites the lock.
 	inUse atomic.Bool
@@ -44,7 +44,14 @@ type startGate struct {
 	sites map[shard.TimerSite]*countedSite
 }
 
-func (g *startGate) noteUse() { g.inUse.Store(len(g.processes)+len(g.sites) > 0) }
+// Init prepares a Gate. If budget is nil, it gets one of its own.
+func (g *Gate) Init(r *term.Replica, budget *PreviewBudget) {
+	g.replica = r
+	g.budget = cmp.Or(budget, new(PreviewBudget))
+	g.sites = map[shard.TimerSite]*countedSite{}
+}
+
+func (g *Gate) noteUse() { g.inUse.Store(len(g.processes)+len(g.sites) > 0) }
 
 type gatedProcess struct {
 	hotSpots []*hotSpot
@@ -64,7 +71,7 @@ func (p *gatedProcess) hotSpotAt(due int64) *hotSpot {
 func (p *gatedProcess) isInHotSpot(t process.PreviewedTimer) bool { return p.hotSpotAt(t.Due) != nil }
 
 // add takes a new crowd, and the model of its cause if that is at hand.
-func (g *startGate) add(c *hotSpot, model *bpmn.Process) {
+func (g *Gate) add(c *hotSpot, model *bpmn.Process) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.processes == nil {
@@ -75,14 +82,14 @@ func (g *startGate) add(c *hotSpot, model *bpmn.Process) {
 		p = &gatedProcess{models: map[uint64]*bpmn.Process{}}
 		g.processes[c.process] = p
 	}
-	c.graceEnds = g.runtime.Now() + hotSpotGrace
+	c.graceEnds = g.replica.Runtime.Now() + hotSpotGrace
 	c.nextClosure = firstClosure
 	p.hotSpots = append(p.hotSpots, c)
 	p.models[c.cause.Definition] = model
 	g.inUse.Store(true)
 }
 
-func (g *startGate) remove(c *hotSpot) {
+func (g *Gate) remove(c *hotSpot) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := g.processes[c.process]
@@ -93,7 +100,8 @@ func (g *startGate) remove(c *hotSpot) {
 	g.noteUse()
 }
 
-func (g *startGate) clear() {
+// Clear opens the gate for all starts, at the end of a term.
+func (g *Gate) Clear() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.processes = nil
@@ -102,7 +110,7 @@ func (g *startGate) clear() {
 }
 
 // sampled is told of a process's new booking, and reports whether that is part of a known crowd.
-func (g *startGate) sampled(process uint64, b shard.TimerSample, modelOf func(definition uint64) *bpmn.Process) bool {
+func (g *Gate) sampled(process uint64, b shard.TimerSample, modelOf func(definition uint64) *bpmn.Process) bool {
 	if !g.inUse.Load() {
 		return false
 	}
@@ -112,7 +120,7 @@ func (g *startGate) sampled(process uint64, b shard.TimerSample, modelOf func(de
 	if p == nil {
 		return false
 	}
-	now := g.runtime.Now()
+	now := g.replica.Runtime.Now()
 	c := p.hotSpotAt(b.Due)
 	switch {
 	case c == nil:
@@ -127,10 +135,10 @@ func (g *startGate) sampled(process uint64, b shard.TimerSample, modelOf func(de
 }
 
 // reserve counts the first timers of a start until release is called, or reports that they do not fit. release may be nil.
-func (g *startGate) reserve(process, definition uint64, command []byte) (release func(), ok bool) {
+func (g *Gate) reserve(process, definition uint64, command []byte) (release func(), ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := g.runtime.Now()
+	now := g.replica.Runtime.Now()
 	p := cmp.Or(g.processes[process], new(gatedProcess))
 	model, suspectUntil := g.countedModel(definition)
 	model = cmp.Or(model, p.models[definition])
@@ -142,7 +150,7 @@ func (g *startGate) reserve(process, definition uint64, command []byte) (release
 	case !g.budget.allows(process, now):
 		return nil, now >= max(p.suspectUntil, suspectUntil)
 	}
-	timers, work := preview(model, command, g.runtime.Wall().UnixMilli())
+	timers, work := preview(model, command, g.replica.Runtime.Wall().UnixMilli())
 	defer func() { g.budget.charge(process, work, now) }()
 	if slices.ContainsFunc(timers, p.isInHotSpot) {
 		p.suspectUntil = now + suspectFor
@@ -164,4 +172,19 @@ func preview(model *bpmn.Process, command []byte, wall int64) (timers []process.
 		}
 	}
 	return timers, work + previewWork + size/previewBytesPerWork
+}
+
+// Reserve is reserve for each process that an encoded command starts. It is safe on any loop.
+func (g *Gate) Reserve(start []byte) (release func(), ok bool) {
+	if !g.inUse.Load() {
+		return nil, true
+	}
+	ticket := Classify(start)
+	for _, definition := range ticket.AlsoStarts {
+		// Only a request to start has timers that a preview finds, so these reserve nothing.
+		if _, ok := g.reserve(g.replica.ProcessOf(definition), definition, start); !ok {
+			return nil, false
+		}
+	}
+	return g.reserve(g.replica.ProcessOf(ticket.Flow.Source), ticket.Flow.Source, start)
 }

@@ -1,4 +1,4 @@
-package shardhost
+package admission
 
 import (
 	"math/bits"
@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
@@ -127,7 +128,7 @@ func namedSource(part, kind protowire.Number, message []byte, field protowire.Nu
 		if number == field {
 			var tenant flow.Tenant
 			if api.IsQualified(text) {
-				tenant = tenantOf(string(text))
+				tenant = term.TenantOf(string(text))
 			}
 			return liveSource(part, kind, xxhash.Sum64(text)%nameBuckets) | uint64(tenant)<<32, tenant
 		}
@@ -135,52 +136,45 @@ func namedSource(part, kind protowire.Number, message []byte, field protowire.Nu
 	return liveSource(part, kind, 0), 0
 }
 
-// Classify implements replica.Classifier. A request to an instance goes by the instance's process if that is
+// A Classifier is Classify with what one replica knows of processes and keys.
+type Classifier struct {
+	Replica *term.Replica
+	sources sourceCache
+}
+
+// NoteInstance remembers the definition that a key belongs to. Only the apply loop may call it.
+func (c *Classifier) NoteInstance(key, definition uint64) {
+	c.sources.note(key, c.Replica.ProcessOf(definition))
+}
+
+// NoteJob remembers a job's process and type. Only the apply loop may call it.
+func (c *Classifier) NoteJob(key, process uint64, jobType string) {
+	// The factor keeps a job type that is named after its process from cancelling out.
+	c.sources.note(key, term.WithTenantOf(jobType, 3*process^xxhash.Sum64String(jobType)))
+}
+
+// Classify is safe on any loop. A request to an instance goes by the instance's process if that is
 // known, and the result of a job by the job's type too. The jobs of a fan-out then do not delay the same process's others.
-func (h *Host) Classify(command []byte) flow.Ticket {
+func (c *Classifier) Classify(command []byte) flow.Ticket {
 	ticket := Classify(command)
-	if source := h.sources.lookUp(ticket.Subject); source != 0 {
+	if source := c.sources.lookUp(ticket.Subject); source != 0 {
 		ticket.Flow.Source = uint64(source)
-		ticket.Tenant = tenantIn(uint64(source))
+		ticket.Tenant = term.TenantIn(uint64(source))
 	}
 	if ticket.Flow.Class == flow.Start {
 		// The flow stays the definition's, because it must not change between two attempts at one start.
-		ticket.Process = h.processOf(ticket.Flow.Source)
-		ticket.Tenant = tenantIn(ticket.Process)
+		ticket.Process = c.Replica.ProcessOf(ticket.Flow.Source)
+		ticket.Tenant = term.TenantIn(ticket.Process)
 		for i, definition := range ticket.AlsoStarts {
-			ticket.AlsoStarts[i] = h.processOf(definition)
+			ticket.AlsoStarts[i] = c.Replica.ProcessOf(definition)
 		}
 	}
 	if ticket.Caller != 0 {
 		// One model's calls of another have a flow of their own, so that they do not queue behind that one's clients.
 		ticket.Flow.Source ^= bits.Reverse64(ticket.Caller)
-		ticket.Caller = h.processOf(ticket.Caller)
+		ticket.Caller = c.Replica.ProcessOf(ticket.Caller)
 	}
 	return ticket
-}
-
-// Reserve implements replica.Classifier.
-func (h *Host) Reserve(start []byte) (release func(), ok bool) {
-	if !h.gate.inUse.Load() {
-		return nil, true
-	}
-	ticket := Classify(start)
-	for _, definition := range ticket.AlsoStarts {
-		// Only a request to start has timers that a preview finds, so these reserve nothing.
-		if _, ok := h.gate.reserve(h.processOf(definition), definition, start); !ok {
-			return nil, false
-		}
-	}
-	return h.gate.reserve(h.processOf(ticket.Flow.Source), ticket.Flow.Source, start)
-}
-
-// processOf returns the number by which package flow knows a definition's process, so that all versions of
-// a process have one share between them. It is safe on any loop.
-func (h *Host) processOf(definition uint64) uint64 {
-	if id := h.Node.ProcessID(definition); id != "" {
-		return withTenantOf(id, xxhash.Sum64String(id))
-	}
-	return definition
 }
 
 // cachedSources is far more than the jobs that are with workers at one time.
@@ -240,4 +234,14 @@ func messageFields(message []byte) func(yield func(protowire.Number, []byte) boo
 			rest = rest[size:]
 		}
 	}
+}
+
+// HasDirectReplies reports whether an encoded command has envelopes that a client waits for.
+func HasDirectReplies(command []byte) bool {
+	for number := range messageFields(command) {
+		if number == commandDirectReplies {
+			return true
+		}
+	}
+	return false
 }

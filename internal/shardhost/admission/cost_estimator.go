@@ -1,4 +1,4 @@
-package shardhost
+package admission
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -45,11 +46,12 @@ const (
 //  1. When a timer is set that is bound to fire, the leader now and then fires it in a copy of the instance.
 //  2. After a duration, timers fire at the rate at which they are set. So their process's starts are charged for the steps.
 //  3. Cycles count towards their budget from when they are set.
-//  4. The timerAdmission adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, a countedSite does.
+//  4. The HotSpotDetector adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, a countedSite does.
 //
 // All this is the leader's own opinion, and decides only what is logged.
 type costEstimator struct {
-	leader    *leaderState
+	leader    *term.Term
+	gate      *Gate
 	forecasts map[shard.TimerSite]*forecast
 	// costlySites counts those whose work is costlyStep or more.
 	costlySites int
@@ -117,7 +119,7 @@ func (f *costEstimator) forecastFor(site shard.TimerSite) *forecast {
 		if f.forecasts == nil || len(f.forecasts) == maxForecasts {
 			f.forecasts = map[shard.TimerSite]*forecast{}
 			f.costlySites = 0
-			f.leader.gate.reviewSites(func(shard.TimerSite, *countedSite) bool { return false })
+			f.gate.reviewSites(func(shard.TimerSite, *countedSite) bool { return false })
 		}
 		found = new(forecast)
 		f.forecasts[site] = found
@@ -132,15 +134,15 @@ func (f *costEstimator) countIfMisjudged(forecast *forecast, changes []shard.Tim
 	}
 	at := forecast.latest.TimerSite
 	each, sampled := f.timeFor(forecast.early)
-	if model := f.leader.shard.CachedModel(at.Definition); model != nil && each > sampled*5/3 {
-		forecast.counted = f.leader.gate.openSite(at, &countedSite{process: f.leader.processOf(at.Definition), model: model, each: each}, changes)
+	if model := f.leader.Shard.CachedModel(at.Definition); model != nil && each > sampled*5/3 {
+		forecast.counted = f.gate.openSite(at, &countedSite{process: f.leader.ProcessOf(at.Definition), model: model, each: each}, changes)
 	}
 }
 
 // timeFor returns how much time is to be allowed for the steps after one timer, and how much the bookings allow.
 func (f *costEstimator) timeFor(steps estimate) (each, sampled time.Duration) {
 	metered := time.Duration(steps.work) * usualTimePerWork
-	pace := f.leader.env.Pace()
+	pace := f.leader.Env.Pace()
 	if pace.Assured > 0 {
 		metered = time.Duration(steps.work) * time.Second / time.Duration(pace.Assured)
 	}
@@ -155,8 +157,8 @@ func (f *costEstimator) timeFor(steps estimate) (each, sampled time.Duration) {
 // tick keeps the counted sites up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
 func (f *costEstimator) tick(now time.Duration) {
 	var refusing []*forecast
-	passed := slotOf(f.leader.env.Now()) - slotsAround
-	f.leader.gate.reviewSites(func(at shard.TimerSite, site *countedSite) bool {
+	passed := slotOf(f.leader.Env.Now()) - slotsAround
+	f.gate.reviewSites(func(at shard.TimerSite, site *countedSite) bool {
 		forecast := f.forecasts[at]
 		maps.DeleteFunc(site.timers, func(slot int64, _ int) bool { return slot < passed })
 		each, sampled := f.timeFor(forecast.early)
@@ -176,7 +178,7 @@ func (f *costEstimator) tick(now time.Duration) {
 
 // dryRun tries a site's latest timer, if it is time for that, and returns what that has cost.
 func (f *costEstimator) dryRun(forecast *forecast) flow.Work {
-	s := f.leader.shard
+	s := f.leader.Shard
 	now := f.leader.Runtime.Now()
 	if now < forecast.nextAt && forecast.extra == 0 || now < f.nextAt || now < f.restedAt-dryRunBurst && !forecast.isOverdue() {
 		return 0

@@ -1,0 +1,22 @@
+package shardhost
+
+import (
+	"reflect"
+	"time"
+)
+
+// The tests here drive a whole host, and expect these limits of its parts. Each has the same name there.
+const (
+	// Those of package admission.
+	coldSlowdown, recheckEvery = 8, time.Second
+	keptDryRuns, dryRunBurst   = 7, 3 * time.Second
+)
+
+// peek reads a private field of one of the host's parts, so that no package has to export its state for a test.
+func peek(part any, path ...string) reflect.Value {
+	field := reflect.ValueOf(part)
+	for _, name := range path {
+		field = reflect.Indirect(field).FieldByName(name)
+	}
+	return field
+}
