@@ -53,10 +53,10 @@ func TestEnvelopesTravelInBundlesAndThoseThatWereNotReceivedFollowAlone(t *testi
 		}
 		envelopes = append(envelopes, shard.OutgoingOf(m))
 	}
-	r.host.leader.outbox.send(envelopes...)
+	r.host.leader.sender.Send(envelopes...)
 	r.clock.Advance(time.Second)
 
 	require.Equal(t, 4, to.bundles)
 	require.Equal(t, []uint32{1, 1}, to.alone)
-	require.Empty(t, r.host.leader.outbox.inFlight)
+	require.Zero(t, peek(r.host.leader.sender, "inFlight").Len())
 }

@@ -10,6 +10,9 @@ const (
 	// Those of package admission.
 	coldSlowdown, recheckEvery = 8, time.Second
 	keptDryRuns, dryRunBurst   = 7, 3 * time.Second
+
+	// Those of package sender.
+	window, maxBundle, askAgainAfter = 2048, 32, 500 * time.Millisecond
 )
 
 // peek reads a private field of one of the host's parts, so that no package has to export its state for a test.

@@ -26,7 +26,7 @@ func (r *statusWaiters) mayLag(req *api.Request) bool {
 	if req.GetGetSignal() == nil {
 		return r.Shard.IsInFlight(key)
 	}
-	return r.Shard.SignalMayLag(key, len(r.outbox.unlogged[key]) > 0 || keys.Block(key) <= r.inherited)
+	return r.Shard.SignalMayLag(key, r.sender.HasUnloggedAcks(key) || keys.Block(key) <= r.inherited)
 }
 
 // read returns the answer, or else nil and replies later.

@@ -1,10 +1,11 @@
-package shardhost
+package sender
 
 import (
 	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 // lookUpEvery spaces the reads of the instances whose calls are postponed. Such calls come again, so a sample finds their processes.
@@ -17,7 +18,7 @@ const manyThrows = 16
 // owedCalls tells package flow which processes have spread calls that another shard is too busy for, so that this
 // shard takes no more of their starts. That is the process at the root of the caller's family, since clients start no other.
 type owedCalls struct {
-	*leaderState
+	*term.Term
 	unreported []flow.Usage
 	nextLookUp time.Duration
 }
@@ -33,8 +34,9 @@ func (o *owedCalls) postponed(instance uint64) {
 	}
 }
 
-// report adds them to the usage of an entry, unless they are old news.
-func (o *owedCalls) report(usage []flow.Usage) []flow.Usage {
+// AddOwedCalls adds those processes to the usage of an entry, unless they are old news.
+func (s *Sender) AddOwedCalls(usage []flow.Usage) []flow.Usage {
+	o := &s.owedCalls
 	if o.unreported != nil && o.Runtime.Now() < o.nextLookUp+postponeFor {
 		usage = append(usage, o.unreported...)
 	}

@@ -1,4 +1,4 @@
-package shardhost
+package sender
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ import (
 // A bundle weighs at most maxBundle, unless it has only one envelope.
 const maxBundle = 32
 
-// A bundle has envelopes of one flow, so that it takes no process's turn in front of the receiver's log; see Classify.
+// A bundle has envelopes of one flow, so that it takes no process's turn in front of the receiver's log; see admission.Classify.
 type bundle struct {
 	key    bundleKey
 	weight int
@@ -61,7 +61,7 @@ func bundleKindOf(sent *shard.Outgoing) bundleKind {
 }
 
 // bundle adds an envelope to one that has room. It looks at only the last few, in case there are very many processes.
-func (s *outboxSender) bundle(sent *inFlightEnvelope) {
+func (s *Sender) bundle(sent *inFlightEnvelope) {
 	const searched = 64
 	key := bundleKey{sent.destination, bundleKindOf(&sent.Outgoing), sent.ProcessID}
 	for n := len(s.bundles) - 1; n >= max(0, len(s.bundles)-searched); n-- {
@@ -78,7 +78,7 @@ func (s *outboxSender) bundle(sent *inFlightEnvelope) {
 	*b = bundle{key, sent.weight, append(b.all[:0], *sent)}
 }
 
-func (s *outboxSender) transmitBundles() {
+func (s *Sender) transmitBundles() {
 	const reused = 16
 	for _, b := range s.bundles {
 		s.transmit(slices.Clone(b.all))

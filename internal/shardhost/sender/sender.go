@@ -1,4 +1,8 @@
-package shardhost
+// Package sender delivers a leader's envelopes to other shards, and answers the callers of its commands.
+//
+// The two belong together, because a reply waits at its barrier until the envelopes that its request has set off are
+// acknowledged. sender.go has the protocol, and replies.go the way of a reply.
+package sender
 
 import (
 	"fmt"
@@ -36,21 +40,25 @@ const (
 	maxPassedOver = 4 * window
 )
 
-// An outboxSender delivers a shard's envelopes to other shards, at least once.
+// A Sender delivers a shard's envelopes to other shards, at least once.
 //
 // No transaction spans two shards. So a command stores an envelope in the outbox, in the same commit as
 // its other effects. The invariant is that the envelope stays there until the receiver has logged it, and
 // that at most one attempt to send it is in flight from this leader. The steps are:
 //
-//  1. send gets the envelopes of each commit, and transmit hands them to the node, which forwards them to
+//  1. Send gets the envelopes of each commit, and transmit hands them to the node, which forwards them to
 //     the receiver's leader.
 //  2. The receiver logs the envelope and replies with a receipt. It recognizes repeats.
 //  3. confirm logs a confirmation in this shard, and applying that removes the envelope.
 //
 // If a step fails or the window is full, the destination is marked as having a backlog, and catchUp later
 // finds the envelope in the outbox. A new leader begins in the same way.
-type outboxSender struct {
-	*leaderState
+type Sender struct {
+	*term.Term
+	replies       pendingReplies
+	directReplies directReplier
+	owedCalls     owedCalls
+
 	// destinations has each shard that was written to, by its first slot. all has them in a fixed order, which
 	// a simulation needs.
 	destinations map[uint32]*destination
@@ -168,8 +176,12 @@ type inFlightEnvelope struct {
 	weight, waiting int
 }
 
-func newOutboxSender(l *leaderState) *outboxSender {
-	s := &outboxSender{leaderState: l, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
+// New returns the Sender of a term, which has found the envelopes that earlier terms have left.
+func New(t *term.Term) *Sender {
+	s := &Sender{Term: t, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
+	s.replies.pending = map[uint64][]pendingReply{}
+	s.directReplies.Term = t
+	s.owedCalls.Term = t
 	s.pauses = map[uint64]time.Duration{}
 	s.unlogged = map[uint64][]*record.Confirmation{}
 	s.findBacklogs(keys.Range{Last: keys.Slots - 1})
@@ -178,7 +190,7 @@ func newOutboxSender(l *leaderState) *outboxSender {
 
 // findBacklogs marks each destination among some slots that has envelopes in the outbox. It takes one seek
 // for each.
-func (s *outboxSender) findBacklogs(slots keys.Range) {
+func (s *Sender) findBacklogs(slots keys.Range) {
 	for slots.First <= slots.Last {
 		found := uint32(keys.Slots)
 		s.Shard.Outbox(slots, nil, func(envelope *record.Envelope) bool {
@@ -195,7 +207,7 @@ func (s *outboxSender) findBacklogs(slots keys.Range) {
 }
 
 // destination returns the destination that owns a slot, brought up to date with the catalog.
-func (s *outboxSender) destination(slot uint32) *destination {
+func (s *Sender) destination(slot uint32) *destination {
 	slots := s.Node.Owner(slot)
 	dest := s.destinations[slots.First]
 	if dest == nil {
@@ -215,8 +227,8 @@ func (s *outboxSender) destination(slot uint32) *destination {
 	return dest
 }
 
-// send takes the envelopes of a commit.
-func (s *outboxSender) send(envelopes ...shard.Outgoing) {
+// Send takes the envelopes of a commit.
+func (s *Sender) Send(envelopes ...shard.Outgoing) {
 	for n := range envelopes {
 		envelope := &envelopes[n]
 		dest := s.destination(envelope.Slot)
@@ -232,7 +244,7 @@ func (s *outboxSender) send(envelopes ...shard.Outgoing) {
 }
 
 // dispatch begins one attempt to deliver an envelope. The caller must then call transmitBundles.
-func (s *outboxSender) dispatch(dest *destination, envelope *shard.Outgoing) {
+func (s *Sender) dispatch(dest *destination, envelope *shard.Outgoing) {
 	sent := inFlightEnvelope{Outgoing: *envelope, destination: dest, topic: topicOf(envelope.Other), weight: 1 + len(envelope.Encoded)/1024}
 	if envelope.Other.GetSettle() != nil && dest.waiting+sent.weight <= maxWaiting {
 		sent.waiting = sent.weight
@@ -255,7 +267,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *shard.Outgoing) {
 }
 
 // transmit sends one envelope or a bundle as one command.
-func (s *outboxSender) transmit(all []inFlightEnvelope) {
+func (s *Sender) transmit(all []inFlightEnvelope) {
 	first := &all[0]
 	cmd := &record.Command{CannotWait: first.Other.GetSettle() != nil && first.waiting == 0}
 	if !s.Shard.Slots.Contains(first.Slot) {
@@ -271,7 +283,7 @@ func (s *outboxSender) transmit(all []inFlightEnvelope) {
 }
 
 // onReply takes the outcome of an envelope that was sent in some command.
-func (s *outboxSender) onReply(sent *inFlightEnvelope, ack *record.Ack, outcome term.Outcome) {
+func (s *Sender) onReply(sent *inFlightEnvelope, ack *record.Ack, outcome term.Outcome) {
 	dest := sent.destination
 	switch {
 	case ack.GetUnbundle():
@@ -303,7 +315,7 @@ func (s *outboxSender) onReply(sent *inFlightEnvelope, ack *record.Ack, outcome 
 }
 
 // postpone keeps a refused envelope, and the others of its topic, in the outbox for a while.
-func (s *outboxSender) postpone(sent inFlightEnvelope) {
+func (s *Sender) postpone(sent inFlightEnvelope) {
 	s.release(sent)
 	if dest := s.destination(sent.Slot); !dest.postponed[sent.topic] {
 		dest.postponed[sent.topic] = true
@@ -315,7 +327,7 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 }
 
 // retrySoon is retryLater with a pause that doubles each time.
-func (s *outboxSender) retrySoon(sent inFlightEnvelope) {
+func (s *Sender) retrySoon(sent inFlightEnvelope) {
 	pause := min(max(2*s.pauses[sent.Serial], firstAskAgain), askAgainAfter)
 	s.pauses[sent.Serial] = pause
 	s.After(0, func() { s.retryLater(sent, pause) })
@@ -323,7 +335,7 @@ func (s *outboxSender) retrySoon(sent inFlightEnvelope) {
 
 // retryLater frees an envelope's share of the window, and keeps it from being sent for a while. The more
 // envelopes rest like this, the longer they do, so that repeating them costs the receiver a bounded part of its time.
-func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
+func (s *Sender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.waiting -= sent.waiting
 	sent.weight = 0
@@ -336,7 +348,7 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 		sent.destination.resting--
 		s.release(sent)
 		if envelope := s.Shard.Unconfirmed(sent.Key, sent.Serial); envelope != nil {
-			s.send(shard.OutgoingOf(envelope))
+			s.Send(shard.OutgoingOf(envelope))
 		}
 	})
 	s.After(pause*time.Duration(1+sent.destination.resting/window), func() {
@@ -352,7 +364,7 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 }
 
 // release takes an envelope out of flight.
-func (s *outboxSender) release(sent inFlightEnvelope) {
+func (s *Sender) release(sent inFlightEnvelope) {
 	delete(s.inFlight, sent.Serial)
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.waiting -= sent.waiting
@@ -363,14 +375,15 @@ func (s *outboxSender) release(sent inFlightEnvelope) {
 }
 
 // endAttempt ends an attempt. An envelope that was not confirmed becomes part of the backlog.
-func (s *outboxSender) endAttempt(sent inFlightEnvelope, confirmed bool) {
+func (s *Sender) endAttempt(sent inFlightEnvelope, confirmed bool) {
 	s.release(sent)
 	if !confirmed {
 		s.destination(sent.Slot).backlog = true
 	}
 }
 
-func (s *outboxSender) tick() {
+// Tick goes on with the backlogs.
+func (s *Sender) Tick() {
 	for _, dest := range s.all {
 		dest.passedOver = 0
 		if dest.backlog || dest.scanning {
@@ -381,7 +394,7 @@ func (s *outboxSender) tick() {
 }
 
 // catchUp sends a destination's backlog, as far as the window allows.
-func (s *outboxSender) catchUp(dest *destination) {
+func (s *Sender) catchUp(dest *destination) {
 	for len(dest.nextToWait) > 0 && dest.waiting < maxWaiting && dest.hasRoomFor(topic{}) {
 		retry := dest.nextToWait[0]
 		dest.nextToWait = dest.nextToWait[1:]

@@ -1,4 +1,4 @@
-package shardhost
+package sender
 
 import (
 	"bytes"
@@ -14,14 +14,14 @@ import (
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
-// This file is what an outboxSender does with a receipt.
+// This file is what a Sender does with a receipt.
 
 // askAgainSoon is the least time before an envelope is sent again.
 const askAgainSoon = 5 * time.Millisecond
 
 // onStored takes the first receipt of an envelope. Nothing depends on that of an offer, so the leader asks for the second at once,
 // and logs them together. That saves the publication a commit. If the question fails, a Settle in the outbox takes over.
-func (s *outboxSender) onStored(sent *inFlightEnvelope, ack *record.Ack) {
+func (s *Sender) onStored(sent *inFlightEnvelope, ack *record.Ack) {
 	if ack.SizeVT() == 0 {
 		ack = nil
 	}
@@ -43,7 +43,7 @@ func (s *outboxSender) onStored(sent *inFlightEnvelope, ack *record.Ack) {
 }
 
 // confirm queues a confirmation. Those that arrive together are logged as one command.
-func (s *outboxSender) confirm(sent *inFlightEnvelope, ack *record.Ack) {
+func (s *Sender) confirm(sent *inFlightEnvelope, ack *record.Ack) {
 	if len(s.confirming) == 0 {
 		s.After(0, s.logConfirmations)
 	}
@@ -84,7 +84,7 @@ func appendConfirmation(command []byte, c *record.Confirmation) []byte {
 }
 
 // logConfirmations proposes the queued confirmations, and sends the replies that only those still hold back.
-func (s *outboxSender) logConfirmations() {
+func (s *Sender) logConfirmations() {
 	batch := s.confirming
 	slices.Sort(s.ackedBarriers)
 	barriers := slices.Compact(s.ackedBarriers)
@@ -99,7 +99,7 @@ func (s *outboxSender) logConfirmations() {
 	s.ackedBarriers = nil
 }
 
-func (s *outboxSender) onLogged(batch []*inFlightEnvelope, barriers []uint64, ok bool) {
+func (s *Sender) onLogged(batch []*inFlightEnvelope, barriers []uint64, ok bool) {
 	serials := make(map[uint64]bool, min(len(barriers), len(batch)))
 	for _, sent := range batch {
 		if len(barriers) > 0 {

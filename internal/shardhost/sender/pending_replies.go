@@ -1,7 +1,6 @@
-package shardhost
+package sender
 
 import (
-	"math"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -79,10 +78,6 @@ func (r *pendingReplies) release(barrier uint64) {
 		h.reply(h.with)
 	}
 }
-
-func (r *pendingReplies) expire(now time.Duration) { r.dropBefore(now - barrierTimeout) }
-
-func (r *pendingReplies) dropAll() { r.dropBefore(math.MaxInt64) }
 
 // dropBefore tells the callers that have waited since before some time to ask again.
 func (r *pendingReplies) dropBefore(limit time.Duration) {

@@ -1,10 +1,11 @@
-package shardhost
+package sender
 
 import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 // Shortcuts.
@@ -32,7 +33,7 @@ func isPlain(m *record.Envelope, ack *record.Ack) bool {
 }
 
 // directRepliesFor is step 2.
-func (s *outboxSender) directRepliesFor(all []inFlightEnvelope) (directReplies []*record.DirectReply) {
+func (s *Sender) directRepliesFor(all []inFlightEnvelope) (directReplies []*record.DirectReply) {
 	for n := range all {
 		sent := &all[n]
 		for _, barrier := range sent.Barriers {
@@ -50,7 +51,7 @@ func isSuccess(reply *wire.Reply) bool {
 
 // A directReplier keeps what the commands of an entry say about shortcuts until that is committed.
 type directReplier struct {
-	*leaderState
+	*term.Term
 	// attempts has one for each command, which may be nil.
 	attempts []*record.Attempt
 	taken    []*record.DirectReply

@@ -60,7 +60,7 @@ func TestAReplyLeavesBeforeTheLastReceiptIsLogged(t *testing.T) {
 	require.Len(t, f.replies, 1)
 	require.Equal(t, api.Code_OK, f.replies[0].Response.Code)
 	f.clock.Advance(2 * roundTrip)
-	require.Empty(t, f.host.leader.outbox.unlogged)
+	require.Zero(t, peek(f.host.leader.sender, "unlogged").Len())
 }
 
 func TestAWaitThatIsOwedAMessageHoldsTheReplyAndAsksAgain(t *testing.T) {
