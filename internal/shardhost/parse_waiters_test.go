@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
 )
 
 // readsOfAnUnparsedModel sends reads of an instance whose costly model is not in memory. The parser moves only with its own clock.
@@ -28,7 +29,7 @@ func readsOfAnUnparsedModel(t *testing.T, reads int) (r *rig, parser *looptest.M
 	r.clock.Advance(time.Second)
 	r.host.Follow()
 	parser = new(looptest.Manual)
-	r.parsers = NewParsers(parser, 1)
+	r.parsers = scheduler.NewParsers(parser, 1)
 	r.open()
 	r.host.ViewPaused = true // It would parse the model for its index.
 

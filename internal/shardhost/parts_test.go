@@ -13,6 +13,14 @@ const (
 
 	// Those of package sender.
 	window, maxBundle, askAgainAfter = 2048, 32, 500 * time.Millisecond
+
+	// Those of package scheduler.
+	catchUpTime, firstTrials                    = time.Second, 8
+	readAheadBy, readStep                       = 10 * time.Second, 50 * time.Millisecond
+	earlyRowsPerStep, crowdedRowsPerStep        = 192, 96
+	rowsPerRead, maxPendingReads, fewColdTimers = 32, 64, 8192
+	sweepGroupsAhead, maxScheduleBytes          = 192, 1 << 20
+	maxWaitingBytes, waiterOverhead             = 2 << 20, 1 << 10
 )
 
 // peek reads a private field of one of the host's parts, so that no package has to export its state for a test.

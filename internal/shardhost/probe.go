@@ -32,7 +32,7 @@ func (h *Host) Probe(done func(Pending)) {
 			nextTimer = min(nextTimer, q.Next)
 		}
 		busy := !applied || h.Shard.Pending().Delivering || nextTimer <= h.Shard.Now() || h.hasEnvelopes() || h.wantsBindings() ||
-			h.leader.schedules.behind() || h.Shard.NextBatch(0) != nil
+			h.leader.scheduler.LacksSchedules() || h.Shard.NextBatch(0) != nil
 		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.Shard.JobTypes(math.MaxInt)})
 	})
 }

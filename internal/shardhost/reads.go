@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
 	"github.com/millrace-io/millrace/internal/view"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
@@ -211,10 +212,10 @@ func (r *readScheduler) addOnceParsed(model uint64, flow int, task *fair.Task) {
 		r.large.Add(flow, task)
 		return
 	}
-	r.parses.await(model, modelWaiter{
-		bytes: task.Bytes,
-		drop:  task.Drop,
-		goOn: func(release func()) {
+	r.scheduler.AwaitModel(model, scheduler.ModelWaiter{
+		Bytes: task.Bytes,
+		Drop:  task.Drop,
+		GoOn: func(release func()) {
 			slice := task.Slice
 			task.Slice = func() (time.Duration, bool) {
 				defer release()

@@ -18,6 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
@@ -36,7 +37,7 @@ type rig struct {
 	rows  *store.Store
 	host  *Host
 	// parsers, if set, are those of the next host.
-	parsers *Parsers
+	parsers *scheduler.Parsers
 
 	latency  time.Duration
 	commands [][]byte

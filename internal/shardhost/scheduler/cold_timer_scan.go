@@ -1,7 +1,9 @@
-package shardhost
+package scheduler
 
 import (
 	"time"
+
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 
 // A coldTimerScan counts the timers of the next minutes whose instances are cold, to find out how early reading has to begin.
 type coldTimerScan struct {
-	leader *leaderState
+	leader *term.Term
 	// horizon is the time before which timers are to be read now, in order for all to be read in time.
 	horizon int64
 

@@ -1,4 +1,4 @@
-package shardhost
+package scheduler
 
 import (
 	"slices"
@@ -12,23 +12,24 @@ import (
 // The calls that wait for models hold about maxWaitingBytes at most. Each counts for waiterOverhead beyond its body.
 const maxWaitingBytes, waiterOverhead = 2 << 20, 1 << 10
 
-// A modelWaiter is a command or a read that waits for a parse. Exactly one of its functions is called.
-type modelWaiter struct {
-	bytes int
-	// goOn is told that the model is in memory, where it stays until release is called.
-	goOn func(release func())
-	drop func(fair.Reason)
+// A ModelWaiter is a command or a read that waits for a parse. Exactly one of its functions is called.
+type ModelWaiter struct {
+	Bytes int
+	// GoOn is told that the model is in memory, where it stays until release is called.
+	GoOn func(release func())
+	Drop func(fair.Reason)
 }
 
-// await has a model parsed for a call.
-func (q *parseQueue) await(model uint64, w modelWaiter) {
+// AwaitModel has a model parsed for a call.
+func (t *Scheduler) AwaitModel(model uint64, w ModelWaiter) {
+	q := &t.parses
 	switch {
 	case q.Ended():
-		w.drop(fair.Closed)
+		w.Drop(fair.Closed)
 	case q.parsers == nil:
-		w.goOn(func() {})
+		w.GoOn(func() {})
 	case q.waitingBytes > maxWaitingBytes:
-		w.drop(fair.Full)
+		w.Drop(fair.Full)
 	default:
 		at := slices.IndexFunc(q.forCalls, func(a *awaitedModel) bool { return a.definition == model })
 		if at < 0 {
@@ -36,7 +37,7 @@ func (q *parseQueue) await(model uint64, w modelWaiter) {
 			q.forCalls = append(q.forCalls, q.enqueue(model))
 		}
 		q.forCalls[at].waiters = append(q.forCalls[at].waiters, w)
-		q.waitingBytes += w.bytes + waiterOverhead
+		q.waitingBytes += w.Bytes + waiterOverhead
 	}
 }
 
@@ -44,29 +45,31 @@ func (q *parseQueue) await(model uint64, w modelWaiter) {
 func (q *parseQueue) wake(awaited *awaitedModel) {
 	q.forCalls = slices.DeleteFunc(q.forCalls, func(a *awaitedModel) bool { return a == awaited })
 	for _, w := range awaited.waiters {
-		q.waitingBytes -= w.bytes + waiterOverhead
-		w.goOn(awaited.release)
+		q.waitingBytes -= w.Bytes + waiterOverhead
+		w.GoOn(awaited.release)
 	}
 	awaited.waiters = nil
 }
 
-func (q *parseQueue) end() {
-	for _, awaited := range q.forCalls {
+// DropModelWaiters tells the calls that wait for models that the term has ended.
+func (t *Scheduler) DropModelWaiters() {
+	for _, awaited := range t.parses.forCalls {
 		for _, w := range awaited.waiters {
-			w.drop(fair.Closed)
+			w.Drop(fair.Closed)
 		}
 	}
 }
 
-// loggingAgain takes the place of the reply to a command that has stopped at a model. The command is logged again
+// LoggingAgain takes the place of the reply to a command that has stopped at a model. The command is logged again
 // once that is parsed. If it cannot wait, its sender is told to repeat it.
-func (q *parseQueue) loggingAgain(model uint64, command []byte, reply replica.Reply) replica.Reply {
+func (t *Scheduler) LoggingAgain(model uint64, command []byte, reply replica.Reply) replica.Reply {
+	q := &t.parses
 	again := slices.Concat(command, wire.Marshal(&record.Command{Parsed: model}))
 	return func(notYet *wire.Reply) {
-		q.await(model, modelWaiter{
-			bytes: len(again),
-			drop:  func(fair.Reason) { reply(notYet) },
-			goOn: func(release func()) {
+		t.AwaitModel(model, ModelWaiter{
+			Bytes: len(again),
+			Drop:  func(fair.Reason) { reply(notYet) },
+			GoOn: func(release func()) {
 				q.Env.Propose(q.classifier.Classify(again), again, func(r *wire.Reply) {
 					release()
 					reply(r)

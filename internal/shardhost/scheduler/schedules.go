@@ -1,4 +1,4 @@
-package shardhost
+package scheduler
 
 import (
 	"maps"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 // These bound the schedules in one command.
@@ -23,7 +24,8 @@ var scheduleFlow = flow.ID{Class: flow.Due, Source: math.MaxUint64 - 1}
 // All other work goes on meanwhile. Only the timer start events of the processes that are being changed
 // wait, so that none starts a version which this node knows to have been replaced by its due time.
 type scheduleSync struct {
-	leader *leaderState
+	leader *term.Term
+	timers *Scheduler
 	// outdated has the schedules that the shard lacks as of a version of the catalog, by process id. queue has
 	// them in the order in which they are to be logged, and may still have some that have been.
 	version  uint64
@@ -36,6 +38,12 @@ type scheduleSync struct {
 	// busy says that a command is on its way.
 	busy bool
 }
+
+// SchedulesApplied is told of the schedules in each command that has some.
+func (t *Scheduler) SchedulesApplied(schedules []*record.Schedule) { t.schedules.applied(schedules) }
+
+// LacksSchedules reports whether the catalog has timer start events that the shard has yet to log.
+func (t *Scheduler) LacksSchedules() bool { return t.schedules.behind() }
 
 // changes reports whether a process's timer start events are about to change.
 func (s *scheduleSync) changes(processID string) bool { return s.outdated[processID] != nil }
@@ -96,7 +104,7 @@ func (s *scheduleSync) poll() {
 	s.leader.ProposeAs(flow.Ticket{Flow: scheduleFlow}, &record.Command{Schedules: next}, func(applied bool) {
 		s.busy = false
 		if applied {
-			s.leader.timers.alarm.Within(0)
+			s.timers.alarm.Within(0)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package shardhost
+package scheduler
 
 import (
 	"time"
@@ -24,17 +24,18 @@ type expiryPace struct {
 	size    uint32
 }
 
-func (l *leaderState) expiryLag(now int64) time.Duration {
-	return time.Duration(now-min(now, l.Shard.Pending().NextExpiry)) * time.Millisecond
+// ExpiryLag returns for how long the oldest data has been due for deletion.
+func (t *Scheduler) ExpiryLag(now int64) time.Duration {
+	return time.Duration(now-min(now, t.Shard.Pending().NextExpiry)) * time.Millisecond
 }
 
-func (l *leaderState) expiryPace(now int64) expiryPace {
-	lag := l.expiryLag(now)
+func (t *Scheduler) expiryPace(now int64) expiryPace {
+	lag := t.ExpiryLag(now)
 	size := uint32(min(mostSweeps, fewestSweeps+lag/lagPerSweep))
 	switch {
-	case l.Shard.Meta.DiskLow || l.Shard.Meta.DiskNearlyFull:
+	case t.Shard.Meta.DiskLow || t.Shard.Meta.DiskNearlyFull:
 		return expiryPace{backlogBatches, sweepsPerBatch}
-	case l.Env.Crowded():
+	case t.Env.Crowded():
 		return expiryPace{1, min(size, crowdedSweeps)}
 	default:
 		return expiryPace{int(min(mostExpiryBatches, 1+lag/lagPerBatch)), size}

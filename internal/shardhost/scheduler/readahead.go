@@ -1,4 +1,4 @@
-package shardhost
+package scheduler
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 	rowsPerStep, earlyRowsPerStep, crowdedRowsPerStep = 384, 192, 96
 )
 
-// A readAhead has the instances that timers and signals are about to move read from the disk beforehand.
+// A ReadAhead has the instances that timers and signals are about to move read from the disk beforehand.
 //
 // An instance that has waited for days is in no cache. The apply loop reads one row at a time, so
 // without this a storm would take one disk access for each timer, one after another.
@@ -38,8 +39,8 @@ const (
 // delivery lets one more row be read, so the pace never holds up work that is due.
 //
 // Timers that are set within readAheadBy of their due time are passed over. Their instances have just been used.
-type readAhead struct {
-	leader *leaderState
+type ReadAhead struct {
+	leader *term.Term
 	// near goes through all timers shortly before they are due, and early through those that the survey asks for.
 	near, early timerPass
 	scan        coldTimerScan
@@ -63,8 +64,9 @@ type timerPass struct {
 	unfinished bool
 }
 
-func newReadAhead(l *leaderState) *readAhead {
-	r := &readAhead{leader: l, scan: coldTimerScan{leader: l}, sweeps: sweepReader{leaderState: l}}
+// NewReadAhead returns that of a term.
+func NewReadAhead(l *term.Term) *ReadAhead {
+	r := &ReadAhead{leader: l, scan: coldTimerScan{leader: l}, sweeps: sweepReader{Term: l}}
 	r.alarm = loop.NewAlarm(l.Runtime, l.Loop, func() {
 		if !l.Ended() {
 			r.poll()
@@ -73,21 +75,22 @@ func newReadAhead(l *leaderState) *readAhead {
 	return r
 }
 
-func (r *readAhead) tick() {
+// Tick reads for the work that is about to be due.
+func (r *ReadAhead) Tick() {
 	r.scan.advance()
 	r.poll()
 	r.sweeps.poll()
 }
 
-// committed is told what each commit has done. It looks for fan-outs at once, because a signal gives no notice.
-func (r *readAhead) committed(done *shard.Tally) {
+// Committed is told what each commit has done. It looks for fan-outs at once, because a signal gives no notice.
+func (r *ReadAhead) Committed(done *shard.Tally) {
 	r.earned = min(r.earned+done.DueWork(), maxPendingReads*rowsPerRead)
 	r.pollFanouts()
 	r.sweeps.committed()
 }
 
 // poll runs at each tick, and at each step while rows are left.
-func (r *readAhead) poll() {
+func (r *ReadAhead) poll() {
 	r.pollFanouts()
 	near := r.leader.Env.Now() + readAheadBy.Milliseconds()
 	if r.scan.horizon < r.leader.Env.Now() && !r.leader.Env.Store().HasRoomToSpare() {
@@ -109,7 +112,7 @@ func (r *readAhead) poll() {
 }
 
 // pollTimers reads the instances whose timers are due before a horizon, as far as there is room.
-func (r *readAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
+func (r *ReadAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
 	queues := p.turns(r.leader.Shard.TimerQueues(), horizon)
 	rows := maxPendingReads * rowsPerRead
 	p.unfinished = false
@@ -149,7 +152,7 @@ func (p *timerPass) turns(queues []shard.TimerQueue, horizon int64) (processes [
 	return slices.Concat(processes[served:], processes[:served])
 }
 
-func (r *readAhead) pollFanouts() {
+func (r *ReadAhead) pollFanouts() {
 	s := r.leader.Shard
 	serials := s.WideFanouts(readAheadNames)
 	if len(serials) == 0 {
@@ -166,7 +169,7 @@ func (r *readAhead) pollFanouts() {
 }
 
 // room returns how many rows may be read now.
-func (r *readAhead) room() int {
+func (r *ReadAhead) room() int {
 	if now := r.leader.Runtime.Now(); now >= r.stepEnds {
 		r.stepEnds = now + readStep
 		r.paced = rowsPerStep
@@ -178,7 +181,7 @@ func (r *readAhead) room() int {
 }
 
 // earlyRoom is room for the rows that are not needed soon. There is none on a crowded node, or if they could not be kept.
-func (r *readAhead) earlyRoom() int {
+func (r *ReadAhead) earlyRoom() int {
 	if !r.leader.Env.Store().CanKeep() {
 		return 0
 	}
@@ -186,7 +189,7 @@ func (r *readAhead) earlyRoom() int {
 	return max(0, min(room, r.paced-(rowsPerStep-earlyRowsPerStep)))
 }
 
-func (r *readAhead) read(instances [][]byte) {
+func (r *ReadAhead) read(instances [][]byte) {
 	instances = slices.DeleteFunc(instances, func(key []byte) bool { return !r.leader.Env.Store().IsCold(key) })
 	paced := min(r.paced, len(instances))
 	r.paced -= paced

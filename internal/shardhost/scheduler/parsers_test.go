@@ -1,4 +1,4 @@
-package shardhost
+package scheduler
 
 import (
 	"testing"

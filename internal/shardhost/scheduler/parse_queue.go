@@ -1,4 +1,4 @@
-package shardhost
+package scheduler
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/parsed"
+	"github.com/millrace-io/millrace/internal/shardhost/admission"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -20,7 +22,10 @@ const (
 // A parseQueue parses the models at which the leader's batches, commands and reads have stopped, one at a time and off the
 // apply loop. shard/instances/model.go has the protocol.
 type parseQueue struct {
-	*leaderState
+	*term.Term
+	timers     *Scheduler
+	classifier *admission.Classifier
+	parsers    *Parsers
 	// awaited has the model of each flow that has stopped, until a batch has taken it along.
 	awaited map[flow.ID]*awaitedModel
 	// queued has those that have not begun, and running says that one has.
@@ -39,7 +44,7 @@ type awaitedModel struct {
 	turn       time.Duration
 	done       bool
 	model      parsed.Model
-	waiters    []modelWaiter
+	waiters    []ModelWaiter
 }
 
 // request is told that a batch of a flow has stopped at a definition.

@@ -1,7 +1,9 @@
-package shardhost
+package scheduler
 
 import (
 	"time"
+
+	"github.com/millrace-io/millrace/internal/flow"
 )
 
 // clockJumps notices when the wall clock is set forward, as `millrace dev` does on request. A timer that the jump
@@ -23,9 +25,19 @@ func (j *clockJumps) observe(wall int64, monotonic time.Duration) {
 }
 
 // owedToLoad returns the part of a cycle's lag that neither an outage nor a jump of the clock explains.
-func (t *timerScheduler) owedToLoad(lag time.Duration) time.Duration {
+func (t *Scheduler) owedToLoad(lag time.Duration) time.Duration {
 	if !t.hadTimeToCatchUp() {
 		return 0
 	}
 	return min(lag, time.Duration(max(0, t.Env.Now()-t.jumps.landedAt))*time.Millisecond)
+}
+
+// DiscountOutages takes out of a process's usage what its cycles owe to an outage or to a jump of the clock.
+func (t *Scheduler) DiscountOutages(usage *flow.Usage) {
+	if usage.CycleLag > 0 {
+		usage.CycleLag = t.owedToLoad(usage.CycleLag)
+	}
+	if usage.Occurrences > 0 && !t.hadTimeToCatchUp() {
+		usage.Occurrences = 0 // Those that an outage has left come faster than their cycles ask.
+	}
 }

@@ -1,4 +1,8 @@
-package shardhost
+// Package scheduler has a leader do the work that no request prompts: due timers, deliveries of signals, and sweeps.
+//
+// A Scheduler proposes that work in batches. So that a batch does not stall the apply loop, a ReadAhead fetches its rows
+// from the disk beforehand, and the Parsers parse its costly models on other loops.
+package scheduler
 
 import (
 	"cmp"
@@ -9,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/admission"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
@@ -34,7 +39,7 @@ const (
 // The sweeps are two flows, since only expiry can wait.
 var taskFlow, expiryFlow = flow.ID{Class: flow.Background}, flow.ID{Class: flow.Background, Source: 2}
 
-// A timerScheduler proposes the shard's own work: due timers, deliveries of signals, and sweeps.
+// A Scheduler proposes the shard's own work: due timers, deliveries of signals, and sweeps.
 //
 // Replicas must fire the same timers at the same place in the log, so none fires a timer by its own clock.
 // The leader proposes a Work command (a batch), which only says how much may be done. Each replica that
@@ -42,8 +47,10 @@ var taskFlow, expiryFlow = flow.ID{Class: flow.Background}, flow.ID{Class: flow.
 //
 // Each process's timers are one flow, however many versions it has. This type only keeps batches on their way
 // for every flow that has work. Package flow decides when each is logged.
-type timerScheduler struct {
-	*leaderState
+type Scheduler struct {
+	*term.Term
+	schedules scheduleSync
+	parses    parseQueue
 	// busy has the flows with batches on their way.
 	busy map[flow.ID]*batches
 	// drained has the flows whose last batch has been answered since the last poll.
@@ -71,9 +78,14 @@ type batches struct {
 	burst bool
 }
 
-func newTimerScheduler(l *leaderState) *timerScheduler {
+// New returns the Scheduler of a term. If parsers is nil, models are parsed on the apply loop.
+func New(l *term.Term, classifier *admission.Classifier, parsers *Parsers) *Scheduler {
 	now := l.Runtime.Now()
-	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), committedAt: now, resumedAt: now}
+	t := &Scheduler{Term: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), committedAt: now, resumedAt: now}
+	t.schedules = scheduleSync{leader: l, timers: t}
+	t.parses = parseQueue{Term: l, timers: t, classifier: classifier, parsers: parsers}
+	t.parses.awaited = map[flow.ID]*awaitedModel{}
+	t.parses.taken = map[flow.ID]int{}
 	t.alarm = loop.NewAlarm(l.Runtime, l.Loop, func() {
 		if !l.Ended() {
 			t.poll()
@@ -89,8 +101,8 @@ type dueWork struct {
 	queues []shard.TimerQueue
 }
 
-// committed is called after each commit, which may have made work due.
-func (t *timerScheduler) committed() {
+// Committed is called after each commit, which may have made work due.
+func (t *Scheduler) Committed() {
 	now := t.Runtime.Now()
 	if now-t.committedAt > minOutage {
 		t.resumedAt = now
@@ -103,13 +115,27 @@ func (t *timerScheduler) committed() {
 	}
 }
 
+// Tick looks for the work that no commit has prompted.
+func (t *Scheduler) Tick(now time.Duration) {
+	t.writes.expire(now)
+	t.poll()
+}
+
+// Applied learns from a batch's result what it has cost, and whether it has stopped at a model that is not parsed.
+func (t *Scheduler) Applied(batch *record.Work, result *shard.Result) {
+	t.noteCost(batch, result.Cost)
+	if result.Unparsed != 0 {
+		t.parses.request(t.flowOf(batch), result.Unparsed)
+	}
+}
+
 // pause returns how long a poll that is called for should wait.
-func (t *timerScheduler) pause() time.Duration {
+func (t *Scheduler) pause() time.Duration {
 	return time.Duration(max(0, len(t.Shard.TimerQueues())-fewQueues)) * pausePerQueue
 }
 
 // poll proposes batches for the work that is due, and sets the alarm for the rest.
-func (t *timerScheduler) poll() {
+func (t *Scheduler) poll() {
 	t.schedules.poll()
 	now := t.Env.Now()
 	t.jumps.observe(now, t.Runtime.Now())
@@ -132,7 +158,7 @@ func (t *timerScheduler) poll() {
 }
 
 // findDue also returns when the first work is due that is not due yet.
-func (t *timerScheduler) findDue(now int64) (due []dueWork, next int64) {
+func (t *Scheduler) findDue(now int64) (due []dueWork, next int64) {
 	next = shard.Never
 	places := map[flow.ID]int{}
 	for _, q := range t.Shard.TimerQueues() {
@@ -169,19 +195,19 @@ func (t *timerScheduler) findDue(now int64) (due []dueWork, next int64) {
 }
 
 // firesAt returns when a queue's first row is due. A timer must be so by the replicas' wall clocks too.
-func (t *timerScheduler) firesAt(q shard.TimerQueue) int64 {
+func (t *Scheduler) firesAt(q shard.TimerQueue) int64 {
 	if q.OfPauses() || q.Next == shard.Never {
 		return q.Next
 	}
 	return q.Next - min(0, t.Env.WallOffset())
 }
 
-func (t *timerScheduler) timerFlow(definition uint64) flow.ID {
+func (t *Scheduler) timerFlow(definition uint64) flow.ID {
 	return flow.ID{Class: flow.Due, Source: t.ProcessOf(definition)}
 }
 
 // batchFor returns the command that does some of a flow's work.
-func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record.Work) {
+func (t *Scheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record.Work) {
 	ticket := flow.Ticket{Flow: work.flow}
 	if work.flow != flow.Deliveries {
 		ticket.Tenant = term.TenantIn(work.flow.Source)
@@ -220,7 +246,7 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 }
 
 // hadTimeToCatchUp goes by commits and not by the clock, because no timer fires while the shard stands still.
-func (t *timerScheduler) hadTimeToCatchUp() bool {
+func (t *Scheduler) hadTimeToCatchUp() bool {
 	return t.committedAt-t.resumedAt > catchUpTime && t.Runtime.Now()-t.committedAt <= minOutage
 }
 
@@ -240,7 +266,7 @@ func byUrgency(a, b shard.TimerQueue) int {
 func (b *batches) wantsMore() bool { return b.inFlight < min(1+b.behind*2, backlogBatches) }
 
 // topUp proposes as many batches as a flow wants and may have.
-func (t *timerScheduler) topUp(work dueWork, now int64) {
+func (t *Scheduler) topUp(work dueWork, now int64) {
 	state := t.busy[work.flow]
 	if state == nil {
 		state = new(batches)
@@ -266,7 +292,7 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 		}
 		parsed, releaseModel := t.parses.take(work.flow)
 		batch.Parsed = parsed
-		batch.LeavesParsing = t.parsers != nil
+		batch.LeavesParsing = t.parses.parsers != nil
 		state.proposed++
 		batch.PausedFirst = batch.Timers > 0 && (state.proposed%pausedFirstEvery == 0 || parsed != 0 && t.parses.isTurnOfPauses(work.flow))
 		t.busy[work.flow] = state
@@ -287,7 +313,7 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 
 // goesOnLightly reports whether a flow that may not have a whole batch has timers that cannot wait for its trial, or signals
 // that are cheap to copy. All signals are one flow, so the subscribers of one must not make the others wait for the disk.
-func (t *timerScheduler) goesOnLightly(work dueWork, now int64) bool {
+func (t *Scheduler) goesOnLightly(work dueWork, now int64) bool {
 	if work.flow == flow.Deliveries {
 		return t.Shard.OwesSmallSignals()
 	}
@@ -301,8 +327,8 @@ func (t *timerScheduler) goesOnLightly(work dueWork, now int64) bool {
 	return slices.ContainsFunc(work.queues, func(q shard.TimerQueue) bool { return !q.OfPauses() && q.Next <= dueBy })
 }
 
-// applied notes what a batch has cost, and whether it has left work behind.
-func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
+// noteCost notes what a batch has cost, and whether it has left work behind.
+func (t *Scheduler) noteCost(batch *record.Work, cost shard.Cost) {
 	id := t.flowOf(batch)
 	if !batch.Frugal && (isHeavy(cost) || !t.leftStepsOut(batch, cost)) {
 		t.writes.observe(id, cost, t.Runtime.Now())
@@ -339,12 +365,12 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 
 // leftStepsOut reports whether the batch that has just been applied cannot show that its flow is light. That is also so if it
 // did nothing although there is work, because it came too soon for that, or after others had used up the entry's budget.
-func (t *timerScheduler) leftStepsOut(batch *record.Work, cost shard.Cost) bool {
+func (t *Scheduler) leftStepsOut(batch *record.Work, cost shard.Cost) bool {
 	hasWork := t.Shard.HasPaused(batch.Process) || t.Shard.NextTimer(batch.Process) <= t.Shard.TimersPassed()
 	return batch.WithoutSteps || t.Shard.PostponedSteps() || cost.Written == 0 && hasWork
 }
 
-func (t *timerScheduler) flowOf(batch *record.Work) flow.ID {
+func (t *Scheduler) flowOf(batch *record.Work) flow.ID {
 	switch {
 	case batch.Timers > 0:
 		return t.timerFlow(batch.Process)
@@ -358,7 +384,7 @@ func (t *timerScheduler) flowOf(batch *record.Work) flow.ID {
 }
 
 // fellBehind records that a batch has left work behind.
-func (t *timerScheduler) fellBehind(id flow.ID, state *batches, lateness int64) {
+func (t *Scheduler) fellBehind(id flow.ID, state *batches, lateness int64) {
 	if state.behind == 0 {
 		state.firstLateness = lateness
 	}
@@ -370,7 +396,7 @@ func (t *timerScheduler) fellBehind(id flow.ID, state *batches, lateness int64) 
 	}
 }
 
-func (t *timerScheduler) caughtUp(state *batches) {
+func (t *Scheduler) caughtUp(state *batches) {
 	if state.burst {
 		t.bursts--
 	}
@@ -378,8 +404,8 @@ func (t *timerScheduler) caughtUp(state *batches) {
 	state.behind = 0
 }
 
-// isOfBurst reports whether a batch belongs to a flow that is working off a burst.
-func (t *timerScheduler) isOfBurst(batch *record.Work) bool {
+// IsOfBurst reports whether a batch belongs to a flow that is working off a burst.
+func (t *Scheduler) IsOfBurst(batch *record.Work) bool {
 	state := t.busy[t.flowOf(batch)]
 	return state != nil && state.burst
 }

@@ -1,8 +1,10 @@
-package shardhost
+package scheduler
 
 import (
 	"bytes"
 	"slices"
+
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 //
 // It stays a fixed number of sweeps ahead, so it needs no pace of its own.
 type sweepReader struct {
-	*leaderState
+	*term.Term
 	// groups have been read, or are being read, and have not been swept.
 	groups  []*sweepGroup
 	cursor  []byte
