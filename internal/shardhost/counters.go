@@ -19,7 +19,7 @@ type Counters struct {
 	tally shard.Tally
 	// viewLags has the replicas whose views are behind, by shard, led here or not.
 	viewLags map[uint64]uint64
-	// queues has the last census of each shard that is led here. Its reports are never changed.
+	// queues has the last count of the queues of each shard that is led here. Its reports are never changed.
 	queues map[uint64][]*api.JobQueue
 	// totals has the last report of each shard that is led here.
 	totals map[uint64]map[string]view.Total

@@ -21,6 +21,9 @@ const (
 	rowsPerRead, maxPendingReads, fewColdTimers = 32, 64, 8192
 	sweepGroupsAhead, maxScheduleBytes          = 192, 1 << 20
 	maxWaitingBytes, waiterOverhead             = 2 << 20, 1 << 10
+
+	// Those of package leasing.
+	limitFor, crowdedRate, leastOffered, maxUnwanted = 30 * time.Second, 1000, 128, 1024
 )
 
 // peek reads a private field of one of the host's parts, so that no package has to export its state for a test.

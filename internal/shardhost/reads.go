@@ -169,7 +169,7 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 	r.readObject(req, reply, func() *api.Response {
 		response := r.Shard.Read(req, r.Env.Now())
 		if req.GetGetInstance().GetVersion() == 0 {
-			r.jobs.showHolders(response.GetInstance().GetWaits()...)
+			r.jobs.ShowHolders(response.GetInstance().GetWaits()...)
 		}
 		if instance := response.GetInstance(); instance != nil && req.GetGetInstance().Brief {
 			instance.Variables = nil
@@ -435,7 +435,7 @@ func (r *searchRead) answer() *api.Response {
 	for _, item := range found.Items {
 		if item.Job != nil && item.State == "CREATED" {
 			item.Wait.Kind = "JOB"
-			r.jobs.showHolders(item.Wait)
+			r.jobs.ShowHolders(item.Wait)
 		}
 	}
 	return &api.Response{Result: &api.Response_Found{Found: found}}

@@ -65,9 +65,6 @@ type rig struct {
 	alarms int
 	// lookUps counts the calls of ProcessID.
 	lookUps int
-	// limit is that of every job type, and counts has the calls of CountLeases that await their answers.
-	limit  *api.JobLimit
-	counts []func(int, bool)
 	// answered has the shortcuts that were taken.
 	answered []*record.DirectReply
 }
@@ -216,11 +213,9 @@ func (r *rig) Supply(_ uint64, jobType string, available bool, _ int32) {
 	r.supplied[jobType] = available
 }
 
-func (r *rig) JobLimit(string) *api.JobLimit { return r.limit }
+func (*rig) JobLimit(string) *api.JobLimit { return nil }
 
-func (r *rig) CountLeases(_ keys.Range, _ string, done func(int, bool)) {
-	r.counts = append(r.counts, done)
-}
+func (*rig) CountLeases(keys.Range, string, func(int, bool)) {}
 
 func (r *rig) BindingsVersion() uint64 { return uint64(len(r.models)) }
 

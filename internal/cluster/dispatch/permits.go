@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/shardhost/leasing"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -28,7 +28,7 @@ func (d *Dispatcher) askForPermit(t *typeState) {
 	}
 	t.asking = true
 	d.fetches++
-	p := &permit{id: d.FirstFetch + d.fetches, until: d.Runtime.Now() + shardhost.PermitLife}
+	p := &permit{id: d.FirstFetch + d.fetches, until: d.Runtime.Now() + leasing.PermitLife}
 	ask := &wire.Permit{Type: t.jobType, Id: p.id, Wanted: uint32(t.polls[0].ask.MaxJobs)}
 	d.callOwner(ask, func(reply *wire.Reply, inDoubt bool) {
 		p.jobs = int(reply.GetAllowance().GetGranted())

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"fmt"
@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
-	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -20,24 +19,20 @@ import (
 func TestReplayingAJobsEarlierFailureDoesNotEndItsLease(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
-	r.clock.Advance(midnight + time.Second)
 	require.Equal(t, 1, r.work(time.Millisecond))
 
-	for l := range r.host.leases.all {
+	for l := range r.leases.all {
 		earlier := shard.JobPosition{Since: l.place.Since - 1, Key: l.place.Key}
-		r.host.jobsChanged([]shard.JobChange{{Type: l.jobType, Position: earlier}, {Type: l.jobType, Position: l.place, Queued: true}})
+		r.commitChanges([]shard.JobChange{{Type: l.jobType, Position: earlier}, {Type: l.jobType, Position: l.place, Queued: true}})
 	}
 	require.Zero(t, r.work(time.Millisecond))
 }
 
 // fetch makes a LEASE call, and returns the keys of the jobs that it gets.
 func (r *rig) fetch(lease *wire.Lease) (jobs []uint64) {
-	body, _ := lease.MarshalVT()
-	r.host.Query(&wire.Call{Kind: wire.Call_LEASE, Body: body}, func(reply *wire.Reply) {
-		for _, job := range reply.Response.GetJobs().Jobs {
-			jobs = append(jobs, job.Key)
-		}
-	})
+	for _, job := range r.leaser.Lease(lease).Response.GetJobs().Jobs {
+		jobs = append(jobs, job.Key)
+	}
 	return jobs
 }
 
@@ -48,7 +43,6 @@ func activation(jobType string, fetch uint64) *wire.Lease {
 func TestAbandoningAFetchEndsItsLeasesAndNoOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(2)
-	r.clock.Advance(midnight + time.Second)
 	lost := r.fetch(activation("release", 1))
 	require.Len(t, r.fetch(activation("release", 2)), 1)
 
@@ -63,10 +57,9 @@ func TestAbandoningAFetchEndsItsLeasesAndNoOthers(t *testing.T) {
 func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
-	r.clock.Advance(midnight + time.Second)
-	held, _ := r.host.leases.of(r.fetch(activation("release", 1))[0])
+	held, _ := r.leases.of(r.fetch(activation("release", 1))[0])
 	timeout := time.Hour.Milliseconds()
-	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
+	r.leaser.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
 
 	r.fetch(&wire.Lease{Abandoned: []uint64{1}})
 	require.Empty(t, r.fetch(activation("release", 2)))
@@ -75,51 +68,47 @@ func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
 func TestALeaseShowsTheStreamThatHoldsItEvenAfterARenewal(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
-	r.clock.Advance(midnight + time.Second)
 	ask := activation("release", 1)
 	ask.Activate.Holder = 7
-	held, _ := r.host.leases.of(r.fetch(ask)[0])
+	held, _ := r.leases.of(r.fetch(ask)[0])
 	timeout := time.Hour.Milliseconds()
-	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
+	r.leaser.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
 
 	wait := &api.Wait{Kind: "JOB", Key: held.place.Key}
-	r.host.leader.jobs.showHolders(wait)
+	r.leaser.ShowHolders(wait)
 	require.EqualValues(t, 7, wait.Holder)
 }
 
 func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
-	r.clock.Advance(midnight + time.Second)
 	for n := range uint64(maxLeases) {
-		r.host.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
+		r.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
-	require.Zero(t, r.host.leases.roomFor("export"))
+	require.Zero(t, r.leases.roomFor("export"))
 	require.Len(t, r.fetch(activation("release", 1)), 1)
 }
 
 func TestTheLeasesOfTenThousandTypesLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
-	r.clock.Advance(midnight + time.Second)
 	for n := range 10_000 {
 		jobType := fmt.Sprint("export-", n)
-		for range r.host.leases.roomFor(jobType) {
-			r.host.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
+		for range r.leases.roomFor(jobType) {
+			r.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
-	require.LessOrEqual(t, len(r.host.leases.byJob), 2*maxLeases)
+	require.LessOrEqual(t, len(r.leases.byJob), 2*maxLeases)
 	require.Len(t, r.fetch(activation("release", 1)), 1)
 }
 
 func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
-	r.clock.Advance(midnight + time.Second)
-	for n := 0; len(r.host.leases.byJob) < 2*maxLeases; n++ {
+	for n := 0; len(r.leases.byJob) < 2*maxLeases; n++ {
 		jobType := fmt.Sprint("export-", n)
-		for range r.host.leases.roomFor(jobType) {
-			r.host.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
+		for range r.leases.roomFor(jobType) {
+			r.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
 	require.Len(t, r.fetch(activation("release", 1)), 1)
@@ -128,9 +117,8 @@ func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 func TestAProcessGetsOnlyItsShareOnceTheLeasesAreUsedUp(t *testing.T) {
 	r := newRig(t)
 	r.store(3 * processShare)
-	r.clock.Advance(midnight + time.Second)
 	for n := range uint64(2 * maxLeases) {
-		r.host.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
+		r.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
 	fetch := func() []uint64 {
 		ask := activation("release", 1)
@@ -143,29 +131,6 @@ func TestAProcessGetsOnlyItsShareOnceTheLeasesAreUsedUp(t *testing.T) {
 	r.log(&record.Command{Request: &api.Request{RequestId: "c", Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: first[0]}}}, Fingerprint: 1})
 	r.clock.Advance(roundTrip)
 	require.Len(t, fetch(), 1)
-}
-
-func TestALeaderKeepsTrackOfOnlySoManyJobTypes(t *testing.T) {
-	r := newRig(t)
-	r.log(&record.Command{Model: &record.Model{
-		Definition: &api.Definition{Key: 2, ProcessId: "many", Version: 1},
-		Xml:        bpmntest.Sketch("many", "work: serviceTask; job =string(n); each n =for i in 1..3000 return i\nstart -> work"),
-	}})
-	start := &api.Request{RequestId: "r", Op: &api.Request_Start{Start: &api.Start{Variables: []byte("{}")}}}
-	r.log(&record.Command{Request: start, Fingerprint: 1, Definitions: []uint64{2}})
-	r.clock.Advance(5 * time.Second)
-	// The first leader has seen the jobs being created, and the second finds them in the store.
-	for _, jobType := range []string{"2999", "2998"} {
-		require.Len(t, r.host.leader.jobs.queues, maxUnwanted)
-		require.True(t, r.supplied[AnyJobType])
-		require.False(t, r.supplied[jobType], jobType)
-		r.fetch(&wire.Lease{Wanted: []string{jobType}})
-		require.True(t, r.supplied[jobType])
-		require.Len(t, r.fetch(activation(jobType, 1)), 1)
-
-		r.host.Follow()
-		r.host.Lead()
-	}
 }
 
 func TestOneActivationParsesFewModels(t *testing.T) {

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// countEvery is how often a census goes on. Each time it reads up to rowsPerCount, which takes a few
+	// countEvery is how often the counting goes on. Each time it reads up to rowsPerCount, which takes a few
 	// milliseconds, and up to rowsPerTurn of one queue.
 	countEvery                = time.Second
 	rowsPerCount, rowsPerTurn = 16384, 4096
@@ -28,9 +28,9 @@ const (
 // counts the rows instead, in the background, and only those of queues that have jobs without a lease. A long
 // queue takes several turns, and its count is then as old as its last whole pass.
 type queueCounter struct {
-	leader *leaderState
+	leader *Leaser
 	counts map[string]*queueCount
-	// lastType is the type that had the last turn, and nextAt is when the census goes on.
+	// lastType is the type that had the last turn, and nextAt is when the counting goes on.
 	lastType string
 	nextAt   time.Duration
 }
@@ -46,12 +46,14 @@ type queueCount struct {
 	oldest int64
 }
 
-func (c *queueCounter) tick(now time.Duration) {
+// CountQueues goes on counting if it is time for that, and then returns a new report.
+func (j *Leaser) CountQueues(now time.Duration) (report []*api.JobQueue, counted bool) {
+	c := &j.counter
 	if now < c.nextAt {
-		return
+		return nil, false
 	}
 	c.nextAt = now + countEvery
-	queues := c.leader.jobs.queues
+	queues := c.leader.queues
 	maps.DeleteFunc(c.counts, func(jobType string, _ *queueCount) bool { return queues[jobType] == nil })
 	types := slices.Sorted(maps.Keys(queues))
 	first, _ := slices.BinarySearch(types, c.lastType+"\x00")
@@ -59,7 +61,7 @@ func (c *queueCounter) tick(now time.Duration) {
 		c.lastType = types[(first+turn)%len(types)]
 		rows += c.takeTurn(c.lastType, queues[c.lastType])
 	}
-	c.leader.counters.setQueues(c.leader.ID, c.report(now))
+	return c.report(now), true
 }
 
 // takeTurn goes on counting one queue, and returns how many rows that was worth.
@@ -104,10 +106,10 @@ func (c *queueCounter) report(now time.Duration) []*api.JobQueue {
 			continue
 		}
 		age := max(0, c.leader.Env.Now()-count.oldest)
-		q := c.leader.jobs.queues[jobType]
+		q := c.leader.queues[jobType]
 		idle := min(age, (now - max(q.offeredAt, q.askedAt)).Milliseconds())
 		unasked := (now - q.askedAt).Milliseconds()
-		if q.askedAt == c.leader.jobs.electedAt {
+		if q.askedAt == c.leader.electedAt {
 			// An election is no sign of a worker. One that asked an earlier leader is reported by the node that it polled.
 			idle = age
 			unasked = max(age, unasked)

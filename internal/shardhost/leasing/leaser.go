@@ -1,4 +1,8 @@
-package shardhost
+// Package leasing hands a shard's queued jobs to workers, each for a limited time.
+//
+// The Table of leases belongs to a replica, and outlives its terms. A Leaser serves one term: it decides which jobs go
+// next, tells the node which types have jobs, and enforces the limits of job types.
+package leasing
 
 import (
 	"cmp"
@@ -11,6 +15,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/admission"
+	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
 const (
@@ -24,10 +31,15 @@ const (
 	backlogAfter = time.Second
 )
 
-// A jobLeaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
-// worker only until the shard has another leader. One that is still running passes them on; see lease_passing.go.
-type jobLeaser struct {
-	*leaderState
+// A Leaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
+// worker only until the shard has another leader. One that is still running passes them on; see passing.go.
+type Leaser struct {
+	*term.Term
+	leases     *Table
+	classifier *admission.Classifier
+	timers     *scheduler.Scheduler
+	counter    queueCounter
+
 	// queues has the types that may have a job without a lease.
 	queues map[string]*jobQueue
 	// nextExpiry is no later than the end of any lease.
@@ -37,7 +49,7 @@ type jobLeaser struct {
 	abandonedAt map[uint64]time.Duration
 	// lapsed counts the leases that have run out, by job.
 	lapsed map[uint64]uint32
-	// limiters has the limits that this shard owns, while they are asked about; see job_limits.go.
+	// limiters has the limits that this shard owns, while they are asked about; see limits.go.
 	limiters map[string]*limiter
 	search   freeSearch
 	// restored says that the stored leases have been read.
@@ -45,7 +57,7 @@ type jobLeaser struct {
 	// linesMayBeStale says that a lease which another leader has passed on may name a line that its job has left.
 	linesMayBeStale bool
 
-	// overflowed says that queues may lack a type that is not in wantedAt; see job_types.go.
+	// overflowed says that queues may lack a type that is not in wantedAt; see types.go.
 	overflowed bool
 	wantedAt   map[string]time.Duration
 	nextReview time.Duration
@@ -55,7 +67,7 @@ type jobLeaser struct {
 type jobQueue struct {
 	// from is where an activation begins to read. All jobs before it are leased.
 	from shard.JobPosition
-	// roundRobin is nil until the queue has a job with a priority or a fairness key; see job_order.go.
+	// roundRobin is nil until the queue has a job with a priority or a fairness key; see order.go.
 	roundRobin *roundRobin
 	// priority is what the node was last told.
 	priority int32
@@ -68,8 +80,11 @@ type jobQueue struct {
 	withheld  bool
 }
 
-func newJobLeaser(l *leaderState) *jobLeaser {
-	j := &jobLeaser{leaderState: l, queues: map[string]*jobQueue{}, electedAt: l.Runtime.Now()}
+// NewLeaser returns the Leaser of a term, which has told the node of the stored jobs.
+func NewLeaser(t *term.Term, leases *Table, classifier *admission.Classifier, timers *scheduler.Scheduler) *Leaser {
+	j := &Leaser{Term: t, leases: leases, classifier: classifier, timers: timers, electedAt: t.Runtime.Now()}
+	j.counter = queueCounter{leader: j, counts: map[string]*queueCount{}}
+	j.queues = map[string]*jobQueue{}
 	j.abandonedAt = map[uint64]time.Duration{}
 	j.lapsed = map[uint64]uint32{}
 	j.limiters = map[string]*limiter{}
@@ -78,7 +93,14 @@ func newJobLeaser(l *leaderState) *jobLeaser {
 	return j
 }
 
-func (j *jobLeaser) end() {
+// Tick ends the leases that have timed out, and forgets the types that no worker wants.
+func (j *Leaser) Tick(now time.Duration) {
+	j.expire(now)
+	j.reviewTypes(now)
+}
+
+// Withdraw tells the node that the shard has no more jobs for it, at the end of the term.
+func (j *Leaser) Withdraw() {
 	j.setOverflowed(false)
 	for _, jobType := range slices.Sorted(maps.Keys(j.queues)) {
 		j.Node.Supply(j.ID, jobType, false, 0)
@@ -86,7 +108,7 @@ func (j *jobLeaser) end() {
 }
 
 // offer records that the job at a place has no lease. The zero place stands for any.
-func (j *jobLeaser) offer(jobType string, place shard.JobPosition) {
+func (j *Leaser) offer(jobType string, place shard.JobPosition) {
 	q := j.queues[jobType]
 	isNew := q == nil
 	if isNew {
@@ -110,32 +132,32 @@ func (j *jobLeaser) offer(jobType string, place shard.JobPosition) {
 }
 
 // supply tells the node of a queue's jobs, and of their highest priority.
-func (j *jobLeaser) supply(jobType string, q *jobQueue) {
+func (j *Leaser) supply(jobType string, q *jobQueue) {
 	if !q.withheld {
 		q.priority = q.from.Priority
 		j.Node.Supply(j.ID, jobType, true, q.priority)
 	}
 }
 
-// jobsChanged brings the leases and the queues up to date with a commit.
-func (h *Host) jobsChanged(changes []shard.JobChange) {
+// Committed brings the leases up to date with a commit, and the leader's queues too. j is nil on a follower.
+func (t *Table) Committed(changes []shard.JobChange, j *Leaser) {
 	for _, c := range changes {
 		if c.Lease != nil && !c.Stored {
-			h.leases.noteChange(c.Position, h.Runtime.Now()+time.Duration(*c.Lease)*time.Millisecond)
+			t.noteChange(c.Position, t.runtime.Now()+time.Duration(*c.Lease)*time.Millisecond)
 		}
 		switch {
 		case c.Withheld:
 		case c.Moved:
-			h.leases.move(c.Position)
+			t.move(c.Position)
 		case c.Lease == nil && !c.Queued:
-			h.endLease(c.Position)
-		case h.leader == nil:
+			t.endLease(c.Position, j)
+		case j == nil:
 		case c.Lease != nil:
-			h.leader.jobs.renew(c)
+			j.renew(c)
 		default:
-			h.leader.jobs.offer(c.Type, c.Position)
-			if q := h.leader.jobs.queues[c.Type]; q != nil && c.Batch != nil && h.leader.scheduler.IsOfBurst(c.Batch) {
-				h.leader.jobs.limitRate(q)
+			j.offer(c.Type, c.Position)
+			if q := j.queues[c.Type]; q != nil && c.Batch != nil && j.timers.IsOfBurst(c.Batch) {
+				j.limitRate(q)
 			}
 		}
 	}
@@ -143,19 +165,19 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 
 // endLease drops the lease of a job that has left a place in its queue. A lease for another place stays, because
 // a replica that has been reopened replays the failures that came before the leases that it holds.
-func (h *Host) endLease(place shard.JobPosition) {
-	if h.leader != nil {
-		delete(h.leader.jobs.lapsed, place.Key)
+func (t *Table) endLease(place shard.JobPosition, j *Leaser) {
+	if j != nil {
+		delete(j.lapsed, place.Key)
 	}
-	h.leases.noteChange(place, 0)
-	if h.leases.holds(place) {
-		h.leases.remove(place.Key)
+	t.noteChange(place, 0)
+	if t.holds(place) {
+		t.remove(place.Key)
 	}
 }
 
 // renew sets a lease's timeout as its worker has asked. It also restores a lease that was lost with an
 // earlier leader.
-func (j *jobLeaser) renew(c shard.JobChange) {
+func (j *Leaser) renew(c shard.JobChange) {
 	process := j.ProcessOf(c.Definition)
 	if earlier, leased := j.leases.of(c.Position.Key); leased && !c.Stored || !leased && j.leases.admits(c.Type, process) {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
@@ -164,8 +186,8 @@ func (j *jobLeaser) renew(c shard.JobChange) {
 	}
 }
 
-// lease serves a LEASE call. It hands out nothing without the time, since it could neither name a deadline nor store a result.
-func (j *jobLeaser) lease(req *wire.Lease) *wire.Reply {
+// Lease serves a LEASE call. It hands out nothing without the time, since it could neither name a deadline nor store a result.
+func (j *Leaser) Lease(req *wire.Lease) *wire.Reply {
 	if !j.restored && j.Env.HasTime() {
 		j.restored = true
 		j.Shard.StoredLeases(j.Env.Now(), j.renew)
@@ -198,7 +220,7 @@ func (j *jobLeaser) lease(req *wire.Lease) *wire.Reply {
 }
 
 // abandon ends the leases that some activations have got.
-func (j *jobLeaser) abandon(fetches []uint64) {
+func (j *Leaser) abandon(fetches []uint64) {
 	if len(fetches) == 0 {
 		return
 	}
@@ -214,7 +236,7 @@ func (j *jobLeaser) abandon(fetches []uint64) {
 }
 
 // shorten ends soon the leases of jobs whose tokens could not be stored. At once, they would come back to be refused again.
-func (j *jobLeaser) shorten(fetch uint64, jobs []uint64) {
+func (j *Leaser) shorten(fetch uint64, jobs []uint64) {
 	for _, job := range jobs {
 		if l, leased := j.leases.of(job); leased && l.fetch == fetch {
 			l.until = min(l.until, j.Runtime.Now()+time.Second)
@@ -224,14 +246,14 @@ func (j *jobLeaser) shorten(fetch uint64, jobs []uint64) {
 	}
 }
 
-func (j *jobLeaser) onOffer(jobType string) bool {
+func (j *Leaser) onOffer(jobType string) bool {
 	q := j.queues[jobType]
 	return q != nil && !q.withheld
 }
 
 // activate leases the first free jobs of a queue, and drops the queue if none is left. tooLarge says that it stopped
 // at a job which does not fit the fetch's share of an activation.
-func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) {
+func (j *Leaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) {
 	ask := req.Activate
 	q := j.queues[ask.Type]
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
@@ -291,8 +313,8 @@ func (j *jobLeaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) 
 	return found, tooLarge
 }
 
-// showHolders adds to the waits for jobs who holds them.
-func (j *jobLeaser) showHolders(waits ...*api.Wait) {
+// ShowHolders adds to the waits for jobs who holds them.
+func (j *Leaser) ShowHolders(waits ...*api.Wait) {
 	now := j.Runtime.Now()
 	for _, w := range waits {
 		w.LapsedLeases = j.lapsed[w.Key]
@@ -305,7 +327,7 @@ func (j *jobLeaser) showHolders(waits ...*api.Wait) {
 }
 
 // release offers again the jobs whose leases have ended.
-func (j *jobLeaser) release(hasEnded func(lease) bool) {
+func (j *Leaser) release(hasEnded func(lease) bool) {
 	j.nextExpiry = math.MaxInt64
 	var ended []lease
 	for l := range j.leases.all {
@@ -326,7 +348,7 @@ func (j *jobLeaser) release(hasEnded func(lease) bool) {
 }
 
 // expire ends the leases that have timed out.
-func (j *jobLeaser) expire(now time.Duration) {
+func (j *Leaser) expire(now time.Duration) {
 	if now >= j.nextExpiry {
 		j.release(func(l lease) bool {
 			if l.until <= now && (len(j.lapsed) < mostLapsed || j.lapsed[l.place.Key] > 0) {

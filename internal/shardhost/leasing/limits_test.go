@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"testing"
@@ -11,11 +11,11 @@ import (
 )
 
 func (r *rig) askPermit(id uint64) uint32 {
-	return r.host.leader.jobs.permit(&wire.Permit{Type: "call", Id: id, Wanted: 100}).Granted
+	return r.leaser.permit(&wire.Permit{Type: "call", Id: id, Wanted: 100}).Granted
 }
 
 func (r *rig) settlePermit(id uint64, jobs int) {
-	r.host.leader.jobs.permit(&wire.Permit{Type: "call", Id: id, Slots: make([]uint32, jobs)})
+	r.leaser.permit(&wire.Permit{Type: "call", Id: id, Slots: make([]uint32, jobs)})
 }
 
 func (r *rig) answerCount(leases int, counted bool) {

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ const (
 // tallies bound from above how many jobs of one type workers hold. A settled permit raises the bounds of its jobs' shards, and only a
 // shard's own count lowers one. So no shard knows of a limit. Their leases are stored; see shard/jobs/leases.go.
 type tallies struct {
-	leaser  *jobLeaser
+	leaser  *Leaser
 	jobType string
 	// all covers the slots in order. It is empty unless the limit has maxActive.
 	all       []*tally

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"cmp"
@@ -39,17 +39,17 @@ func (r *rig) startRanked(priority int, customer string) {
 
 func (r *rig) takeCalls(most int, fetch uint64) []*api.Job {
 	ask := &api.ActivateJobs{Type: "call", MaxJobs: int32(most), Timeout: time.Hour.Milliseconds()}
-	return r.host.leader.jobs.lease(&wire.Lease{Activate: ask, Fetch: fetch}).Response.GetJobs().Jobs
+	return r.leaser.Lease(&wire.Lease{Activate: ask, Fetch: fetch}).Response.GetJobs().Jobs
 }
 
 // freeCalls reads the whole queue, without what the leader remembers of it.
 func (r *rig) freeCalls() map[uint64]shard.JobPosition {
 	free := map[uint64]shard.JobPosition{}
 	var last shard.JobPosition
-	r.host.Shard.Jobs("call", shard.JobPosition{}, func(place shard.JobPosition, _ uint64) bool {
+	r.shard.Jobs("call", shard.JobPosition{}, func(place shard.JobPosition, _ uint64) bool {
 		require.Negative(r.t, last.Compare(place), "the rows are in another order than their places")
 		last = place
-		if !r.host.leases.holds(place) {
+		if !r.leases.holds(place) {
 			free[place.Key] = place
 		}
 		return true
@@ -82,7 +82,7 @@ func TestJobsGoByPriorityThenInTurnsThenByAgeWhateverHappensToTheQueue(t *testin
 			case n == 13:
 				r.fetch(&wire.Lease{Abandoned: []uint64{1 + dice.Uint64N(fetch+1)}})
 			case n == 14 && dice.IntN(4) == 0:
-				r.host.leader.jobs.end()
+				r.follow()
 				r.open()
 				clear(passedOver)
 			case len(seen) == 0:

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"slices"
@@ -26,7 +26,7 @@ type roundRobin struct {
 }
 
 // restart has a queue forget what it knows, and finds its first job.
-func (j *jobLeaser) restart(jobType string, q *jobQueue) {
+func (j *Leaser) restart(jobType string, q *jobQueue) {
 	q.from = shard.JobPosition{}
 	if q.roundRobin != nil {
 		q.roundRobin.taken = nil
@@ -62,7 +62,7 @@ func (q *jobQueue) served(place shard.JobPosition) {
 
 // next returns the free jobs that are to go next, down to some priority, and whether no others are left. The
 // caller must reopen those that it does not lease.
-func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
+func (j *Leaser) next(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
 	if q.roundRobin != nil {
 		return j.nextInTurn(jobType, q, limit, least)
 	}
@@ -85,7 +85,7 @@ func (j *jobLeaser) next(jobType string, q *jobQueue, limit int, least int32) (j
 	return jobs, drained
 }
 
-func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
+func (j *Leaser) nextInTurn(jobType string, q *jobQueue, limit int, least int32) (jobs []queuedJob, drained bool) {
 	r := q.roundRobin
 	if len(r.taken) > maxSpans {
 		r.taken = nil
@@ -117,7 +117,7 @@ func (j *jobLeaser) nextInTurn(jobType string, q *jobQueue, limit int, least int
 }
 
 // isContended reports whether a queue's highest priority has free jobs of more than one key.
-func (j *jobLeaser) isContended(jobType string) bool {
+func (j *Leaser) isContended(jobType string) bool {
 	q := j.queues[jobType]
 	if q.roundRobin == nil {
 		return false
@@ -127,7 +127,7 @@ func (j *jobLeaser) isContended(jobType string) bool {
 }
 
 // firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
-func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPosition) queuedJob {
+func (j *Leaser) firstFree(jobType string, r *roundRobin, from shard.JobPosition) queuedJob {
 	s := &j.search
 	if s.visitor == nil {
 		s.leases = j.leases
@@ -146,7 +146,7 @@ func (j *jobLeaser) firstFree(jobType string, r *roundRobin, from shard.JobPosit
 
 // A freeSearch is the state of firstFree. A leaser keeps one, because a closure would cost each job several allocations.
 type freeSearch struct {
-	leases  *leaseTable
+	leases  *Table
 	visitor func(shard.JobPosition, uint64) bool
 	taken   spans
 	found   queuedJob

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"slices"
@@ -15,23 +15,23 @@ func TestPassedLeasesGiveWayToWhatTheLogHasSaidSince(t *testing.T) {
 	place := func(job uint64) shard.JobPosition { return shard.JobPosition{Since: 7, Key: job} }
 	const kept, ended, given, extended = 1, 2, 3, 4
 	for job := range uint64(4) {
-		former.host.leases.put(lease{jobType: "t", place: place(job + 1), until: former.host.Runtime.Now() + time.Hour, worker: "w", fetch: 9})
+		former.leases.put(lease{jobType: "t", place: place(job + 1), until: former.clock.Now() + time.Hour, worker: "w", fetch: 9})
 	}
 	next := newRig(t)
-	now := next.host.Runtime.Now()
-	next.host.jobsChanged([]shard.JobChange{
+	now := next.clock.Now()
+	next.commitChanges([]shard.JobChange{
 		{Type: "t", Position: place(ended)},
 		{Type: "t", Position: place(given), Lease: new(int64(0))},
 		{Type: "t", Position: place(extended), Lease: new(2 * time.Hour.Milliseconds())},
 	})
-	next.host.TakeLeases(former.host.PassLeases())
-	next.host.leader.jobs.expire(now)
+	next.leaser.Take(former.leases.Pass())
+	next.leaser.expire(now)
 	require.ElementsMatch(t, []lease{
 		{jobType: "t", place: place(kept), until: now + time.Hour, worker: "w", fetch: 9},
 		{jobType: "t", place: place(extended), until: now + 2*time.Hour, worker: "w", fetch: 9},
-	}, slices.Collect(next.host.leases.all))
+	}, slices.Collect(next.leases.all))
 
-	next.host.leader.jobs.abandon([]uint64{9})
-	require.Empty(t, next.host.leases.byJob)
-	require.Empty(t, next.host.leases.numbers)
+	next.leaser.abandon([]uint64{9})
+	require.Empty(t, next.leases.byJob)
+	require.Empty(t, next.leases.numbers)
 }

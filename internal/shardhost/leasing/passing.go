@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"cmp"
@@ -16,15 +16,15 @@ const (
 	maxChangedUnheld = 1 << 14
 )
 
-// PassLeases implements replica.Leaser.
-func (h *Host) PassLeases() []byte {
-	leases := slices.SortedFunc(h.leases.all, func(a, b lease) int {
+// Pass encodes the leases for the next leader.
+func (t *Table) Pass() []byte {
+	leases := slices.SortedFunc(t.all, func(a, b lease) int {
 		return cmp.Or(cmp.Compare(b.until, a.until), cmp.Compare(a.place.Key, b.place.Key))
 	})
 	passed := new(wire.PassedLeases)
 	size := 0
 	for _, l := range leases[:min(len(leases), maxPassedLeases)] {
-		left := (l.until - h.Runtime.Now()).Milliseconds()
+		left := (l.until - t.runtime.Now()).Milliseconds()
 		size += len(l.jobType) + len(l.worker)
 		if left <= 0 || size > maxJobBytes {
 			break
@@ -37,30 +37,30 @@ func (h *Host) PassLeases() []byte {
 	return wire.Marshal(passed)
 }
 
-// TakeLeases implements replica.Leaser.
-func (h *Host) TakeLeases(encoded []byte) {
+// Take adds the leases that the former leader has passed on.
+func (j *Leaser) Take(encoded []byte) {
 	var passed wire.PassedLeases
-	if h.leader == nil || passed.UnmarshalVT(encoded) != nil {
+	if passed.UnmarshalVT(encoded) != nil {
 		return
 	}
 	for _, l := range passed.Leases {
 		place := shard.JobPosition{Since: l.Since, Key: l.Job}
-		until, changed := h.leases.changedUnheld[place]
+		until, changed := j.leases.changedUnheld[place]
 		place.JobLine = shard.JobLine{Priority: l.Priority, Group: l.Group}
 		if !changed {
-			until = h.Runtime.Now() + time.Duration(l.Left)*time.Millisecond
+			until = j.Runtime.Now() + time.Duration(l.Left)*time.Millisecond
 		}
-		if until > h.Runtime.Now() && h.leases.admits(l.Type, l.Process) {
-			h.leases.put(lease{l.Type, place, until, l.Worker, l.Holder, l.Fetch, l.Process})
-			h.leader.jobs.nextExpiry = min(h.leader.jobs.nextExpiry, until)
+		if until > j.Runtime.Now() && j.leases.admits(l.Type, l.Process) {
+			j.leases.put(lease{l.Type, place, until, l.Worker, l.Holder, l.Fetch, l.Process})
+			j.nextExpiry = min(j.nextExpiry, until)
 		}
 	}
-	h.leader.jobs.linesMayBeStale = h.leases.sawMove
-	clear(h.leases.changedUnheld)
+	j.linesMayBeStale = j.leases.sawMove
+	clear(j.leases.changedUnheld)
 }
 
 // noteChange remembers that the log has ended or renewed a lease, which the former leader may yet pass on as it was.
-func (t *leaseTable) noteChange(place shard.JobPosition, until time.Duration) {
+func (t *Table) noteChange(place shard.JobPosition, until time.Duration) {
 	place.JobLine = shard.JobLine{} // The line may change in between.
 	if _, known := t.changedUnheld[place]; !known && t.holds(place) {
 		return

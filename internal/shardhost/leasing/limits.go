@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ import (
 //  2. A node that has a poll and a source asks it for a permit, and hands out no more jobs than that allows, within PermitLife of asking.
 //  3. The node then settles the permit. One that is never settled counts as used at its end.
 //  4. A permit counts against the rate from its grant until a second after its settlement. So no delay can bunch activations.
-//  5. It counts against maxActive until the shards of its jobs report fewer leases; see job_tally.go.
+//  5. It counts against maxActive until the shards of its jobs report fewer leases; see tally.go.
 //  6. Nothing is logged. A new leader grants nothing until the permits of earlier ones have ceased to count.
 const (
 	// PermitLife is by the clock of the node that asks, and permitCounts by the owner's, which may be faster.
@@ -71,7 +71,7 @@ func (ps *permits) takeEnded(now time.Duration) (jobs int) {
 }
 
 // permit serves a call about a permit.
-func (j *jobLeaser) permit(req *wire.Permit) *wire.Allowance {
+func (j *Leaser) permit(req *wire.Permit) *wire.Allowance {
 	now := j.Runtime.Now()
 	limit := j.Node.JobLimit(req.Type)
 	if quiet := j.electedAt + permitCounts + rateWindow - now; quiet > 0 {

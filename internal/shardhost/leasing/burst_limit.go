@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"time"
@@ -36,7 +36,7 @@ func (r *jobRateLimit) refill(now time.Duration, crowded bool) {
 
 // limitRate is called for each job that a burst queues. A new limit has nothing saved up, because it
 // ends with the queue, and a slow burst's queue may be emptied after every commit.
-func (j *jobLeaser) limitRate(q *jobQueue) {
+func (j *Leaser) limitRate(q *jobQueue) {
 	now := j.Runtime.Now()
 	if q.rateLimit == nil {
 		q.rateLimit = &jobRateLimit{asOf: now}
@@ -45,7 +45,7 @@ func (j *jobLeaser) limitRate(q *jobQueue) {
 }
 
 // allowance returns how many of a queue's jobs may be handed out now.
-func (j *jobLeaser) allowance(q *jobQueue) int {
+func (j *Leaser) allowance(q *jobQueue) int {
 	now := j.Runtime.Now()
 	if q.rateLimit != nil && now >= q.rateLimit.until {
 		q.rateLimit = nil
@@ -58,7 +58,7 @@ func (j *jobLeaser) allowance(q *jobQueue) int {
 }
 
 // spend counts jobs against a queue's rate limit, and withholds the queue if that is used up.
-func (j *jobLeaser) spend(jobType string, q *jobQueue, handedOut int) {
+func (j *Leaser) spend(jobType string, q *jobQueue, handedOut int) {
 	if q.rateLimit == nil {
 		return
 	}
@@ -70,7 +70,7 @@ func (j *jobLeaser) spend(jobType string, q *jobQueue, handedOut int) {
 	}
 }
 
-func (j *jobLeaser) awaitRefill(jobType string, q *jobQueue) {
+func (j *Leaser) awaitRefill(jobType string, q *jobQueue) {
 	j.After(refillEvery, func() {
 		q.withheld = j.allowance(q) < leastOffered
 		if q.withheld {

@@ -1,4 +1,4 @@
-package shardhost
+package leasing
 
 import (
 	"maps"
@@ -27,7 +27,7 @@ const (
 )
 
 // listTypes offers the stored types, as far as there is room.
-func (j *jobLeaser) listTypes() {
+func (j *Leaser) listTypes() {
 	types := j.Shard.JobTypes(maxUnwanted + 1)
 	j.setOverflowed(len(types) > maxUnwanted)
 	for _, jobType := range types {
@@ -37,7 +37,7 @@ func (j *jobLeaser) listTypes() {
 	}
 }
 
-func (j *jobLeaser) setOverflowed(overflowed bool) {
+func (j *Leaser) setOverflowed(overflowed bool) {
 	if overflowed != j.overflowed {
 		j.overflowed = overflowed
 		j.Node.Supply(j.ID, AnyJobType, overflowed, 0)
@@ -45,7 +45,7 @@ func (j *jobLeaser) setOverflowed(overflowed bool) {
 }
 
 // admits reports whether a type that is not on offer may be.
-func (j *jobLeaser) admits(jobType string) bool {
+func (j *Leaser) admits(jobType string) bool {
 	if _, wanted := j.wantedAt[jobType]; wanted || len(j.queues) < maxUnwanted {
 		return true
 	}
@@ -54,7 +54,7 @@ func (j *jobLeaser) admits(jobType string) bool {
 }
 
 // want notes that a worker waits for a type, and offers it if it has jobs that may have been left out.
-func (j *jobLeaser) want(jobType string) {
+func (j *Leaser) want(jobType string) {
 	_, known := j.wantedAt[jobType]
 	j.wantedAt[jobType] = j.Runtime.Now()
 	if known {
@@ -67,7 +67,7 @@ func (j *jobLeaser) want(jobType string) {
 }
 
 // reviewTypes forgets the types that are no longer wanted, and looks whether all would fit now.
-func (j *jobLeaser) reviewTypes(now time.Duration) {
+func (j *Leaser) reviewTypes(now time.Duration) {
 	if now < j.nextReview {
 		return
 	}
