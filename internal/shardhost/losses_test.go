@@ -17,7 +17,8 @@ func TestTheFeedWaitsUntilAnAcceptedLossIsLogged(t *testing.T) {
 	r.losses = &record.Losses{Accepted: []*record.Loss{{Version: 1, LastSlot: keys.Slots - 1}}}
 	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: keys.Slots - 1, Change: 100}, Cluster: 1}
 	var response *api.Response
-	r.host.leader.reads.readFeed(&api.ReadFeed{Cursor: cursor, Limit: 1, AcceptLoss: true}, func(reply *wire.Reply) { response = reply.Response })
+	read := &api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{Cursor: cursor, Limit: 1, AcceptLoss: true}}}
+	r.host.Query(&wire.Call{Body: wire.Marshal(read)}, func(reply *wire.Reply) { response = reply.Response })
 	r.clock.Advance(time.Second)
 	require.True(t, response.GetFeed().GetLost(), response.GetDetail())
 }

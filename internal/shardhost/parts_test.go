@@ -24,6 +24,9 @@ const (
 
 	// Those of package leasing.
 	limitFor, crowdedRate, leastOffered, maxUnwanted = 30 * time.Second, 1000, 128, 1024
+
+	// Those of package query.
+	costOfReplyByte, costOfReplyEvent = 5 * time.Nanosecond, 5 * time.Microsecond
 )
 
 // peek reads a private field of one of the host's parts, so that no package has to export its state for a test.

@@ -1,4 +1,4 @@
-package shardhost
+package query
 
 import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -14,7 +14,7 @@ const maxStatusWaiters = 1024
 // taker's receipt, a commit before the mailbox records the delivery. Its sender must not read it as buffered then.
 // The same goes for a signal, which is acknowledged by the receipts of the shards that have delivered it.
 type statusWaiters struct {
-	*leaderState
+	*Reader
 	waiting []versionWaiter
 	// inherited is the last block of keys from before this term.
 	inherited uint64
@@ -52,7 +52,7 @@ func (r *statusWaiters) review() {
 	for _, one := range waiting {
 		switch {
 		case !r.mayLag(one.req):
-			r.reads.readNow(one.req, one.reply)
+			r.readNow(one.req, one.reply)
 		case r.Runtime.Now()-one.since > readerWait:
 			one.reply(wire.Done(statusUnknown(), nil))
 		default:

@@ -1,4 +1,4 @@
-package shardhost
+package query
 
 import (
 	"fmt"
@@ -15,7 +15,7 @@ import (
 // endWaiters holds the reads that wait for an instance to end, or for its journal to grow. It checks each commit's list of changed
 // instances, so an instance that nobody waits for costs nothing.
 type endWaiters struct {
-	*leaderState
+	*Reader
 	waiting map[uint64][]endWaiter
 	count   int
 	changes []shard.Change
@@ -56,7 +56,7 @@ func (e *endWaiters) enqueue(key uint64, await *api.Await, req *api.Request, rep
 }
 
 // answer goes through the queues again, because thousands may wait for one large instance.
-func (e *endWaiters) answer(one endWaiter) { e.reads.readNow(one.req, one.reply) }
+func (e *endWaiters) answer(one endWaiter) { e.readNow(one.req, one.reply) }
 
 func (e *endWaiters) committed() {
 	if e.count == 0 {

@@ -1,4 +1,4 @@
-package shardhost
+package query
 
 import (
 	"testing"

@@ -1,4 +1,8 @@
-package shardhost
+// Package query answers a leader's reads: of single objects, of the view's index and statistics, and of the change feed.
+//
+// Reads share the apply loop with writes, so reads.go gives them a bounded part of its time. The other files keep the
+// reads that wait for a later commit.
+package query
 
 import (
 	"bytes"
@@ -11,7 +15,10 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost/leasing"
 	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
+	"github.com/millrace-io/millrace/internal/shardhost/sender"
+	"github.com/millrace-io/millrace/internal/shardhost/term"
 	"github.com/millrace-io/millrace/internal/view"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
@@ -50,7 +57,7 @@ var (
 	largeReadLimits = fair.Limits{Flows: listingFlow + 1, Tasks: 256, Bytes: 2 << 20, Timeout: readTimeout, UsesIdleTime: true}
 )
 
-// A readScheduler keeps a leader's reads from delaying its writes.
+// A Reader keeps a leader's reads from delaying its writes.
 //
 // Only the apply loop may use the shard's store, so every read needs some of that loop's time. It gets it
 // through one of two fair queues, each of which takes at most a quarter of a busy loop. One has the reads of one
@@ -58,8 +65,16 @@ var (
 //
 // Leadership was confirmed when a read arrived, and the shard only moves forward. So the read is linearizable
 // however long it waits.
-type readScheduler struct {
-	*leaderState
+type Reader struct {
+	*term.Term
+	sender    *sender.Sender
+	scheduler *scheduler.Scheduler
+	jobs      *leasing.Leaser
+
+	versionWaiters versionWaiters
+	endWaiters     endWaiters
+	statusWaiters  statusWaiters
+
 	small, large *fair.Queue
 	// fetching counts the reads that wait for the disk on other loops.
 	fetching int
@@ -67,17 +82,48 @@ type readScheduler struct {
 	minGeneration uint64
 }
 
-func newReadScheduler(l *leaderState) *readScheduler {
-	return &readScheduler{leaderState: l, small: fair.NewQueue(l.Runtime, l.Loop, smallReadLimits), large: fair.NewQueue(l.Runtime, l.Loop, largeReadLimits)}
+// NewReader returns the Reader of a term.
+func NewReader(t *term.Term, sender *sender.Sender, scheduler *scheduler.Scheduler, jobs *leasing.Leaser) *Reader {
+	r := &Reader{Term: t, sender: sender, scheduler: scheduler, jobs: jobs}
+	r.small = fair.NewQueue(t.Runtime, t.Loop, smallReadLimits)
+	r.large = fair.NewQueue(t.Runtime, t.Loop, largeReadLimits)
+	r.versionWaiters = versionWaiters{Reader: r}
+	r.endWaiters = endWaiters{Reader: r, waiting: map[uint64][]endWaiter{}}
+	r.statusWaiters = statusWaiters{Reader: r, inherited: t.Shard.Meta.Block}
+	return r
 }
 
-func (r *readScheduler) end() {
+// VersionsAdvanced schedules the reads that have waited for the journal versions of the last commit.
+func (r *Reader) VersionsAdvanced() { r.versionWaiters.committed() }
+
+// Committed schedules the other reads that have waited for the last commit, once its envelopes are sent.
+func (r *Reader) Committed() {
+	r.endWaiters.committed()
+	r.statusWaiters.review()
+}
+
+// Tick answers the reads that have waited for long enough.
+func (r *Reader) Tick(now time.Duration) {
+	r.versionWaiters.expire(now)
+	r.endWaiters.expire(now)
+	r.statusWaiters.review()
+}
+
+// GiveWay tells the large reads that the loop has been busy with writes since some time.
+func (r *Reader) GiveWay(since time.Duration) { r.large.GiveWay(since) }
+
+// Close tells all that wait to try the next leader.
+func (r *Reader) Close() {
+	r.versionWaiters.end()
 	r.small.Close()
 	r.large.Close()
+	r.scheduler.DropModelWaiters()
+	r.endWaiters.end()
+	r.statusWaiters.end()
 }
 
-// askEncoded is ask for the body of a call.
-func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
+// Query schedules the read in the body of a call.
+func (r *Reader) Query(body []byte, reply replica.Reply) {
 	req, err := api.DecodeRequest(body)
 	if err != nil {
 		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
@@ -88,7 +134,7 @@ func (r *readScheduler) askEncoded(body []byte, reply replica.Reply) {
 
 // fetchesFirst reports whether a read has to wait while another loop gets its instance from the disk. fetched has the
 // rows that it has waited for already, since the way to a segment leads over a locator.
-func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply, fetched [][]byte) bool {
+func (r *Reader) fetchesFirst(req *api.Request, reply replica.Reply, fetched [][]byte) bool {
 	rows := r.Env.Store()
 	if !rows.WaitsForDisk() || !rows.CanKeep() || r.fetching == maxFetchingReads {
 		return false
@@ -117,7 +163,7 @@ func (r *readScheduler) fetchesFirst(req *api.Request, reply replica.Reply, fetc
 }
 
 // askAtOnce usually answers the commonest read, that of a small instance's view, without queueing it.
-func (r *readScheduler) askAtOnce(req *api.Request, reply replica.Reply) {
+func (r *Reader) askAtOnce(req *api.Request, reply replica.Reply) {
 	viewAtOnce := func() (time.Duration, bool) {
 		if !r.Shard.IsSmallRead(req) {
 			return 0, false
@@ -137,10 +183,10 @@ func (r *readScheduler) askAtOnce(req *api.Request, reply replica.Reply) {
 }
 
 // ask schedules any read.
-func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
+func (r *Reader) ask(req *api.Request, reply replica.Reply) {
 	switch op := req.Op.(type) {
 	case *api.Request_Search:
-		r.search(op.Search, 0, reply)
+		r.Search(op.Search, 0, reply)
 	case *api.Request_Count:
 		if op.Count.Statistics != nil {
 			r.readStatistics(op.Count, reply)
@@ -165,7 +211,7 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 }
 
 // readNow schedules a read that does not wait for its object to change.
-func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
+func (r *Reader) readNow(req *api.Request, reply replica.Reply) {
 	r.readObject(req, reply, func() *api.Response {
 		response := r.Shard.Read(req, r.Env.Now())
 		if req.GetGetInstance().GetVersion() == 0 {
@@ -180,7 +226,7 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 }
 
 // readObject schedules a read that takes one slice. answer returns nil if it has taken over the reply.
-func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer func() *api.Response) {
+func (r *Reader) readObject(req *api.Request, reply replica.Reply, answer func() *api.Response) {
 	drop := func(why fair.Reason) { reply(replyToDropped(why)) }
 	slice := func() (time.Duration, bool) {
 		if hidden := r.Shard.Hides(req, r.Env.Now()); hidden != nil {
@@ -207,7 +253,7 @@ func (r *readScheduler) readObject(req *api.Request, reply replica.Reply, answer
 }
 
 // addOnceParsed schedules a large read that needs a model, or none.
-func (r *readScheduler) addOnceParsed(model uint64, flow int, task *fair.Task) {
+func (r *Reader) addOnceParsed(model uint64, flow int, task *fair.Task) {
 	if model == 0 {
 		r.large.Add(flow, task)
 		return
@@ -248,12 +294,12 @@ func replyToDropped(why fair.Reason) *wire.Reply {
 }
 
 // overdue returns a function that reports whether a slice that begins now has taken long enough.
-func (r *readScheduler) overdue() func() bool {
+func (r *Reader) overdue() func() bool {
 	end := r.Runtime.Now() + sliceTime
 	return func() bool { return r.Runtime.Now() > end }
 }
 
-func (r *readScheduler) readFeed(req *api.ReadFeed, reply replica.Reply) {
+func (r *Reader) readFeed(req *api.ReadFeed, reply replica.Reply) {
 	read := r.View.ReadFeed(req)
 	r.large.Add(feedFlow, &fair.Task{
 		Bytes: req.SizeVT(),
@@ -278,7 +324,7 @@ func (r *readScheduler) readFeed(req *api.ReadFeed, reply replica.Reply) {
 // An indexRead is a search or a count. It waits until the index reflects all that was committed when it
 // arrived, so no answer is older than an earlier one, whichever replica gave that.
 type indexRead struct {
-	*readScheduler
+	*Reader
 	reply replica.Reply
 	// change is the commit that the answer must reflect, and behind says that the last slice had to wait for it.
 	change uint64
@@ -286,7 +332,7 @@ type indexRead struct {
 }
 
 // refusesPosition answers a read that must reflect commits which the shard has lost, and reports whether it has.
-func (r *readScheduler) refusesPosition(minPosition []*api.Progress, reply replica.Reply) bool {
+func (r *Reader) refusesPosition(minPosition []*api.Progress, reply replica.Reply) bool {
 	for _, p := range minPosition {
 		if _, tookBack := r.Shard.TookBack(p.Cursor()); tookBack && r.concerns(p) {
 			reply(wire.Done(api.Failure(api.Code_INVALID_STATE, "minPosition reflects writes that a restore or an accepted loss has taken back: ask again without it"), nil))
@@ -296,12 +342,12 @@ func (r *readScheduler) refusesPosition(minPosition []*api.Progress, reply repli
 	return false
 }
 
-func (r *readScheduler) concerns(p *api.Progress) bool {
+func (r *Reader) concerns(p *api.Progress) bool {
 	return p.FirstSlot <= r.Shard.Slots.Last && r.Shard.Slots.First <= p.LastSlot
 }
 
-func (r *readScheduler) newIndexRead(minPosition []*api.Progress, reply replica.Reply) indexRead {
-	read := indexRead{readScheduler: r, reply: reply, change: r.Shard.LastChange()}
+func (r *Reader) newIndexRead(minPosition []*api.Progress, reply replica.Reply) indexRead {
+	read := indexRead{Reader: r, reply: reply, change: r.Shard.LastChange()}
 	for _, p := range minPosition {
 		if r.concerns(p) {
 			read.change = max(read.change, p.Change)
@@ -334,7 +380,7 @@ func (r *indexRead) drop(why fair.Reason) {
 	}
 }
 
-func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
+func (r *Reader) count(req *api.Count, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
 	}
@@ -354,14 +400,14 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
 }
 
-func (r *readScheduler) owesRecount() bool {
+func (r *Reader) owesRecount() bool {
 	if r.minGeneration == 0 {
 		r.minGeneration = r.View.HurryRecount()
 	}
 	return r.View.StatisticsGeneration() < r.minGeneration
 }
 
-func (r *readScheduler) readStatistics(req *api.Count, reply replica.Reply) {
+func (r *Reader) readStatistics(req *api.Count, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
 	}
@@ -387,8 +433,8 @@ type searchRead struct {
 	search *view.Search
 }
 
-// search takes the view.Search.BlockLimit.
-func (r *readScheduler) search(req *api.Search, blockLimit uint64, reply replica.Reply) {
+// Search schedules a search. For blockLimit, see view.Search.BlockLimit.
+func (r *Reader) Search(req *api.Search, blockLimit uint64, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
 	}

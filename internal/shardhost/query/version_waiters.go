@@ -1,4 +1,4 @@
-package shardhost
+package query
 
 import (
 	"slices"
@@ -20,7 +20,7 @@ const (
 // versionWaiters answers GetView reads. A read waits until its instance's journal has reached the version
 // that it asks for, which lets a client read its own writes.
 type versionWaiters struct {
-	*leaderState
+	*Reader
 	waiting []versionWaiter
 	changes []shard.Change
 }
@@ -68,7 +68,7 @@ func (r *versionWaiters) committed() {
 		return true
 	})
 	for _, one := range ready {
-		r.reads.ask(one.req, one.reply)
+		r.ask(one.req, one.reply)
 	}
 }
 
