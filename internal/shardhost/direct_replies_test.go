@@ -14,7 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// twoShards has one for the instances and one for the mailboxes. The test carries the commands between them.
+// twoShards has one for the instances and one for the correlation buffers. The test carries the commands between them.
 type twoShards struct{ instances, buffers *remoteBuffer }
 
 var theAttempt = &record.Attempt{Node: 7, Id: 1}
@@ -63,14 +63,14 @@ func TestTheSecondShardAnswersAStartAndAPublication(t *testing.T) {
 	require.Equal(t, theAttempt.Node, s.instances.answered[0].To.Node)
 }
 
-func TestARequestThatOpensTwoWaitsTakesNoShortcut(t *testing.T) {
+func TestARequestThatOpensTwoWaitsGetsNoDirectReply(t *testing.T) {
 	s := newTwoShards(t)
 	updates := s.start("p", waitsOnce+"\nsent: receiveTask; message sent vessel\nstart -> sent")
 	require.Len(t, updates.Bundle, 2)
 	require.Empty(t, updates.DirectReplies)
 }
 
-func TestAMessageForTwoProcessesTakesNoShortcut(t *testing.T) {
+func TestAMessageForTwoProcessesGetsNoDirectReply(t *testing.T) {
 	s := newTwoShards(t)
 	update := s.start("p", waitsOnce)
 	s.buffers.receive(update)
@@ -82,7 +82,7 @@ func TestAMessageForTwoProcessesTakesNoShortcut(t *testing.T) {
 	}
 }
 
-func TestAMessageWhoseRunIsNotSettledTakesNoShortcut(t *testing.T) {
+func TestAMessageWhoseRunIsNotSettledGetsNoDirectReply(t *testing.T) {
 	s := newTwoShards(t)
 	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
 	s.buffers.receive(update)
@@ -92,7 +92,7 @@ func TestAMessageWhoseRunIsNotSettledTakesNoShortcut(t *testing.T) {
 	require.Empty(t, s.instances.answered)
 }
 
-func TestAWaitThatIsOwedAMessageTakesNoShortcutEvenByALateCopy(t *testing.T) {
+func TestAWaitThatIsOwedAMessageGetsNoDirectReplyEvenByALateCopy(t *testing.T) {
 	s := newTwoShards(t)
 	update := s.start("p", waitsOnce+" -> sent\nsent: receiveTask; message sent vessel")
 	require.Len(t, update.DirectReplies, 1)

@@ -52,7 +52,7 @@ func (f *remoteBuffer) ask(cmd *record.Command) {
 	f.clock.Advance(2 * roundTrip)
 }
 
-func TestAReplyLeavesBeforeTheLastReceiptIsLogged(t *testing.T) {
+func TestAReplyLeavesBeforeTheLastAckIsLogged(t *testing.T) {
 	f := newRemoteBuffer(t)
 	require.Empty(t, f.replies)
 	f.answer[0](nil, term.Logged)

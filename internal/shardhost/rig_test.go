@@ -65,7 +65,7 @@ type rig struct {
 	alarms int
 	// lookUps counts the calls of ProcessID.
 	lookUps int
-	// answered has the shortcuts that were taken.
+	// answered has the direct replies that were sent.
 	answered []*record.DirectReply
 }
 
@@ -112,7 +112,7 @@ func (r *rig) store(parcels int) {
 	r.clock.Advance(roundTrip)
 }
 
-// poll takes all the jobs that are on offer, every millisecond for a while, and returns how many there were.
+// work takes all the jobs that are on offer, every millisecond for a while, and returns how many there were.
 func (r *rig) work(span time.Duration) (jobs int) {
 	body, _ := (&wire.Lease{Activate: &api.ActivateJobs{Type: "release", MaxJobs: 256, Timeout: time.Hour.Milliseconds()}}).MarshalVT()
 	for range span / time.Millisecond {

@@ -65,7 +65,7 @@ func TestCostlyStepsThatFitGetNoStartRefused(t *testing.T) {
 }
 
 // The second instance has a long journal, and so stays decoded in memory.
-func TestARehearsalLeavesItsInstanceAsItWas(t *testing.T) {
+func TestADryRunLeavesItsInstanceAsItWas(t *testing.T) {
 	for _, items := range []int{1, 200} {
 		r, _ := newPricedRig(t)
 		definition := r.deploy("p", fmt.Sprintf("%seach: task; each item =for i in 1..%d return i; sequential\nring: intermediateCatchEvent; date =due\n"+
@@ -85,7 +85,7 @@ func TestARehearsalLeavesItsInstanceAsItWas(t *testing.T) {
 	}
 }
 
-func TestRehearsalsTakeASmallShareOfTheLeader(t *testing.T) {
+func TestDryRunsTakeASmallShareOfTheLeader(t *testing.T) {
 	r, tomorrow := newPricedRig(t)
 	began := r.clock.Now()
 	for n := range 40 {
@@ -154,5 +154,5 @@ func cheapOnesAdmittedAfter(t *testing.T, cheap, costly int) int {
 }
 
 func (r *rig) forecasts() reflect.Value {
-	return peek(r.host.leader.admission, "costEstimator", "forecasts")
+	return peek(r.host.leader.hotSpots, "costEstimator", "forecasts")
 }

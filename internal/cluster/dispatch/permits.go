@@ -14,7 +14,7 @@ import (
 // askAgainAfter is the pause after the owner of a limit has not answered.
 const askAgainAfter = 50 * time.Millisecond
 
-// A permit lets one draw hand out some jobs of a type that has a limit. shardhost/job_limits.go has the protocol.
+// A permit lets one draw hand out some jobs of a type that has a limit. shardhost/leasing/limits.go has the protocol.
 type permit struct {
 	id    uint64
 	jobs  int

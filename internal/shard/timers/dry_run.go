@@ -5,7 +5,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This is the part of Queues that lets a leader learn what the steps after timers will cost; see shardhost/foresight.go.
+// This is the part of Queues that lets a leader learn what the steps after timers will cost; see shardhost/admission/cost_estimator.go.
 
 // expected returns the commit's record of the timers at a wait's element, or nil if those may well not fire.
 func (tq *Queues) expected(inst *process.Instance, w *process.Wait) *state.ExpectedTimers {

@@ -19,7 +19,7 @@ import (
 // The invariant: one in 1<<sampleBits of the open timers, chosen by a hash, has a booking that stands for so many timers.
 // It is a row that comes and goes with the timer's own, and belongs to the same instance.
 //
-// No command reads the bookings. Only the leader does, before it logs a start; see shardhost/timer_admission.go.
+// No command reads the bookings. Only the leader does, before it logs a start; see shardhost/admission/hot_spots.go.
 const (
 	sampleBits = 5
 	// PerSample is how many timers a booking stands for.

@@ -25,7 +25,7 @@ const (
 	nameField, keyField = 1, 1
 
 	envelopeVariables, envelopeWait, envelopeDeliveryAttempt, envelopeBinding = 3, 4, 5, 30
-	// The process's id is the third field of a subscription update and of an offer.
+	// The process's id is the third field of a subscription update and of a delivery attempt.
 	processIDField = 3
 )
 

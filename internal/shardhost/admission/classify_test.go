@@ -105,7 +105,7 @@ func TestOnlyACallNamesItsCaller(t *testing.T) {
 	require.Zero(t, callerOf(record.Binding_SIGNAL_STARTS))
 }
 
-func TestACommandWithShortcutsIsRecognized(t *testing.T) {
+func TestACommandWithDirectRepliesIsRecognized(t *testing.T) {
 	cmd := &record.Command{Envelope: &record.Envelope{Slot: 1}, Attempt: &record.Attempt{Id: 1}}
 	require.False(t, HasDirectReplies(wire.Marshal(cmd)))
 	cmd.DirectReplies = []*record.DirectReply{{To: cmd.Attempt}}

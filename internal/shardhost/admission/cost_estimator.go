@@ -15,9 +15,9 @@ import (
 const (
 	// An estimate goes by the last keptDryRuns. After the firstDryRuns, there is one in each dryRunEvery.
 	keptDryRuns, firstDryRuns, dryRunEvery = 7, 3, time.Second
-	// A rehearsal makes no further step after longestDryRun.
+	// A dry run makes no further step after longestDryRun.
 	longestDryRun = 10 * time.Millisecond
-	// A unit of a rehearsal's work is paid for by a rest of dryRunRest, which keeps rehearsals to a hundredth of the
+	// A unit of a dry run's work is paid for by a rest of dryRunRest, which keeps dry runs to a hundredth of the
 	// apply loop. They may be dryRunBurst ahead of that rest, and then take one part in burstSpacing.
 	dryRunRest, dryRunBurst, burstSpacing = time.Microsecond, 3 * time.Second, 3
 	// A site that has set overdueAfter timers need not wait for that rest to get an estimate. Its own steps will take several times as long.
@@ -28,7 +28,7 @@ const (
 	ordinaryStep = 2000
 	// costlyStep is a millisecond. The few timers that each process may always set add up, if many have such steps.
 	costlyStep = 100_000
-	// Steps take usualTimePerWork, or up to maxSlowdown times that if their rehearsals did. coldStart is left out of those.
+	// Steps take usualTimePerWork, or up to maxSlowdown times that if their dry runs did. coldStart is left out of those.
 	usualTimePerWork, maxSlowdown, coldStart = 10 * time.Nanosecond, 32, 2 * time.Millisecond
 	// A cycle with a longer period is like a deadline, in that its activity often ends first.
 	longestPredictedPeriod = time.Minute
@@ -36,7 +36,7 @@ const (
 	maxForecasts = 4096
 )
 
-// A foresight learns what the steps after a timer cost, before any such timer has fired.
+// A costEstimator learns what the steps after a timer cost, before any such timer has fired.
 //
 // The problem: those steps can cost a thousand times as much as the start. By the time that the first of them shows
 // it, far more starts have been accepted than the shard can serve, and none can be taken back.
@@ -46,7 +46,7 @@ const (
 //  1. When a timer is set that is bound to fire, the leader now and then fires it in a copy of the instance.
 //  2. After a duration, timers fire at the rate at which they are set. So their process's starts are charged for the steps.
 //  3. Cycles count towards their budget from when they are set.
-//  4. The HotSpotDetector adds the steps to the bookings, which finds the timers that are due together. Where those are too coarse, a countedSite does.
+//  4. The HotSpotDetector adds the steps to the timer histogram, which finds the timers that are due together. Where that is too coarse, a countedSite does.
 //
 // All this is the leader's own opinion, and decides only what is logged.
 type costEstimator struct {
@@ -55,7 +55,7 @@ type costEstimator struct {
 	forecasts map[shard.TimerSite]*forecast
 	// costlySites counts those whose work is costlyStep or more.
 	costlySites int
-	// restedAt is when all rehearsals so far have been paid for, and nextAt when another may begin.
+	// restedAt is when all dry runs so far have been paid for, and nextAt when another may begin.
 	restedAt, nextAt time.Duration
 }
 
@@ -63,25 +63,25 @@ type costEstimator struct {
 type estimate struct {
 	work  int64
 	takes time.Duration
-	// quicker is the time of the rehearsals if that was less than the meter says, and otherwise zero.
+	// quicker is the time of the dry runs if that was less than the meter says, and otherwise zero.
 	quicker time.Duration
 }
 
 // A forecast is what is known of the timers at one element.
 type forecast struct {
 	estimate
-	// early is the same, except that it does not wait for a second rehearsal.
+	// early is the same, except that it does not wait for a second dry run.
 	early   estimate
 	samples [keptDryRuns]int64
 	times   [keptDryRuns]time.Duration
 	dryRuns int
 	nextAt  time.Duration
-	// extra is how many rehearsals need not wait for nextAt. They are granted anew when set reaches renewAt.
+	// extra is how many dry runs need not wait for nextAt. They are granted anew when set reaches renewAt.
 	extra, renewAt int
 	// latest has the last timer that was set, and counted says that the site is a countedSite.
 	latest  shard.ExpectedTimers
 	counted bool
-	// set counts the timers, charged those whose steps have been reported, and attempts the rehearsals that were begun.
+	// set counts the timers, charged those whose steps have been reported, and attempts the dry runs that were begun.
 	set, charged, attempts int
 	// open counts the occurrences of cycles that have been set in this term, and are still to fire. It is
 	// checked at recountAt against those that were set since the last time, because a migration removes some unseen.
@@ -127,7 +127,7 @@ func (f *costEstimator) forecastFor(site shard.TimerSite) *forecast {
 	return found
 }
 
-// countIfMisjudged has a site counted if its steps take so long that a storm which is booked for 3 s needs 5.
+// countIfMisjudged has a site counted if its steps take so long that a storm that the histogram puts at 3 s needs 5.
 func (f *costEstimator) countIfMisjudged(forecast *forecast, changes []shard.TimerChange) {
 	if forecast.counted || forecast.early.work == 0 || forecast.latest.Prospect == process.Recurring {
 		return
@@ -139,7 +139,7 @@ func (f *costEstimator) countIfMisjudged(forecast *forecast, changes []shard.Tim
 	}
 }
 
-// timeFor returns how much time is to be allowed for the steps after one timer, and how much the bookings allow.
+// timeFor returns how much time is to be allowed for the steps after one timer, and how much the timer histogram allows.
 func (f *costEstimator) timeFor(steps estimate) (each, sampled time.Duration) {
 	metered := time.Duration(steps.work) * usualTimePerWork
 	pace := f.leader.Env.Pace()
@@ -154,7 +154,7 @@ func (f *costEstimator) timeFor(steps estimate) (each, sampled time.Duration) {
 	return each, min(metered, fireWithin/time.Duration(alwaysAccepted))
 }
 
-// tick keeps the counted sites up to date. A site that gets starts refused is rehearsed again, in case it has only met a hiccup.
+// tick keeps the counted sites up to date. A site that gets starts refused gets another dry run, in case it has only met a hiccup.
 func (f *costEstimator) tick(now time.Duration) {
 	var refusing []*forecast
 	passed := slotOf(f.leader.Env.Now()) - slotsAround
@@ -234,8 +234,8 @@ func (f *forecast) learn(work int64, took time.Duration) {
 	}
 }
 
-// countSet has the estimate checked each time that the timers have doubled, so that the first few do not speak for a crowd.
-// Rehearsals that are far cheaper go on until they outnumber the others. Costlier ones do not, or a few in a row would get the crowd refused.
+// countSet has the estimate checked each time that the timers have doubled, so that the first few do not speak for the many.
+// Dry runs that are far cheaper go on until they outnumber the others. Costlier ones do not, or a few in a row would get the many refused.
 func (f *forecast) countSet(timers int) {
 	f.set += timers
 	if f.set >= f.renewAt {
@@ -270,7 +270,7 @@ func (f *forecast) countOpen(timers shard.ExpectedTimers, now time.Duration) {
 	}
 }
 
-// stepsAfter returns what the steps after a booking's timers cost, as far as that is known.
+// stepsAfter returns what the steps after a sample's timers cost, as far as that is known.
 func (f *costEstimator) stepsAfter(b shard.TimerSample) int64 {
 	if forecast := f.forecasts[b.TimerSite]; forecast != nil {
 		return forecast.work * shard.TimersPerSample

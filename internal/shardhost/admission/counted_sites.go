@@ -21,8 +21,8 @@ const (
 
 // A countedSite has timers that lead to steps of which a few dozen fill the 5 s, because they are costly or the machine is slow.
 //
-// The bookings are too coarse for those: they are a sample, are weighed by the meter, and know nothing of the starts that are on their
-// way. So the Gate counts such timers one by one, from when their starts are logged, and weighs them by the time that their rehearsals took.
+// The timer histogram is too coarse for those: it is sampled, is weighed by the meter, and knows nothing of the starts that are on their
+// way. So the Gate counts such timers one by one, from when their starts are logged, and weighs them by the time that their dry runs took.
 type countedSite struct {
 	process uint64
 	model   *bpmn.Process
@@ -91,7 +91,7 @@ func (g *Gate) Committed(changes []shard.TimerChange) {
 	}
 }
 
-// countedModel returns the model of a definition that has counted sites, and until when one of them is doubted.
+// countedModel returns the model of a definition that has counted sites, and until when a start without a preview is refused for their sake.
 func (g *Gate) countedModel(definition uint64) (model *bpmn.Process, suspectUntil time.Duration) {
 	for at, site := range g.sites {
 		if at.Definition == definition {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Starts that were admitted before a crowd was found may add to it for hotSpotGrace.
+	// Starts that were admitted before a hot spot was found may add to it for hotSpotGrace.
 	hotSpotGrace = 500 * time.Millisecond
 	// After that, a timer that is added closes the gate for firstClosure, and each later one for twice as long, up to maxClosure.
 	firstClosure, maxClosure = time.Second, 32 * time.Second
@@ -25,20 +25,20 @@ const (
 	previewWork, previewBytesPerWork = 300, 8
 )
 
-// A Gate refuses the starts that would add timers to a crowd; see HotSpotDetector. The apply loop tells it of
-// the crowds, and the control loop asks it about each start that is about to be logged.
+// A Gate refuses the starts that would add timers to a hot spot; see HotSpotDetector. The apply loop tells it of
+// the hot spots, and the control loop asks it about each start that is about to be logged.
 //
-// A start does not say when its timers will be due. So while a process has a crowd, the gate previews the first step of
-// each of its starts, and lets those pass whose timers are due at other times. It cannot foresee a timer that a later
-// step sets, or one of an instance that a message or a call starts. If such timers join a crowd, it refuses all the
+// A start does not say when its timers will be due. So while a process has a hot spot, the gate previews the first step of
+// each of its starts, and lets those pass whose timers are due at other times. It cannot predict a timer that a later
+// step sets, or one of an instance that a message or a call starts. If such timers join a hot spot, it refuses all the
 // starts of their process for a while.
 type Gate struct {
 	replica *term.Replica
 	budget  *PreviewBudget
-	// inUse spares a shard without crowds or counted sites the lock.
+	// inUse spares a shard without hot spots or counted sites the lock.
 	inUse atomic.Bool
 	mu    sync.Mutex
-	// processes has those with crowds.
+	// processes has those with hot spots.
 	processes map[uint64]*gatedProcess
 	// sites has those whose timers are counted one by one; see counted_sites.go.
 	sites map[shard.TimerSite]*countedSite
@@ -55,7 +55,7 @@ func (g *Gate) noteUse() { g.inUse.Store(len(g.processes)+len(g.sites) > 0) }
 
 type gatedProcess struct {
 	hotSpots []*hotSpot
-	// models has the definitions that have set timers since the first crowd was found.
+	// models has the definitions that have set timers since the first hot spot was found.
 	models map[uint64]*bpmn.Process
 	// All its starts are refused until closedUntil. Those without a preview are refused until suspectUntil.
 	closedUntil, suspectUntil time.Duration
@@ -70,7 +70,7 @@ func (p *gatedProcess) hotSpotAt(due int64) *hotSpot {
 
 func (p *gatedProcess) isInHotSpot(t process.PreviewedTimer) bool { return p.hotSpotAt(t.Due) != nil }
 
-// add takes a new crowd, and the model of its cause if that is at hand.
+// add takes a new hot spot, and the model of its cause if that is at hand.
 func (g *Gate) add(c *hotSpot, model *bpmn.Process) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -109,7 +109,7 @@ func (g *Gate) Clear() {
 	g.inUse.Store(false)
 }
 
-// sampled is told of a process's new booking, and reports whether that is part of a known crowd.
+// sampled is told of a process's new sample, and reports whether that is part of a known hot spot.
 func (g *Gate) sampled(process uint64, b shard.TimerSample, modelOf func(definition uint64) *bpmn.Process) bool {
 	if !g.inUse.Load() {
 		return false

@@ -36,7 +36,7 @@ func (c *countingClock) Wall() time.Time {
 	return c.Manual.Wall()
 }
 
-// gatesWithHotSpots returns the gates of a node's shards, on each of which every process has a crowd at hotTime.
+// gatesWithHotSpots returns the gates of a node's shards, on each of which every process has a hot spot at hotTime.
 // A process's number is also that of its definition, and the first is 1.
 func gatesWithHotSpots(t *testing.T, shards int, sketches ...string) (*countingClock, []*Gate, []*bpmn.Process) {
 	clock := new(countingClock)

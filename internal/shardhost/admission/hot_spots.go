@@ -16,16 +16,16 @@ const (
 	coldSlowdown = 8
 	// A review looks so far before and after a due time.
 	reviewSpan = 8 * time.Second
-	// There is a review whenever one part in reviewsPerStorm of the largest storm that fits has been booked.
+	// There is a review whenever one part in reviewsPerStorm of the largest storm that fits has been added to the histogram.
 	reviewsPerStorm = 32
-	// A process is no cause of a crowd unless it has minSamples in it, and one part in minShare of an equal share of
+	// A process is no cause of a hot spot unless it has minSamples in it, and one part in minShare of an equal share of
 	// what fits. Its few timers fire on time, because each process has its own flow.
 	minSamples, minShare = 2, 8
-	// However costly their steps are, it takes more than fewestInHotSpot bookings to make a crowd. Fewer can meet by chance.
+	// However costly their steps are, it takes more than fewestInHotSpot samples to make a hot spot. Fewer can meet by chance.
 	fewestInHotSpot = 5
-	// A timer that is due up to hotSpotMargin before or after a crowd counts as part of it.
+	// A timer that is due up to hotSpotMargin before or after a hot spot counts as part of it.
 	hotSpotMargin = time.Second
-	// One crowd is reviewed again in each recheckEvery, since its timers may have been cancelled.
+	// One hot spot is reviewed again in each recheckEvery, since its timers may have been cancelled.
 	recheckEvery = time.Second
 	// maxHotSpots bounds their memory. One that has been forgotten is found again if it grows.
 	maxHotSpots = 4096
@@ -38,37 +38,37 @@ const (
 //
 // The steps:
 //
-//  1. A firing has a fixed cost, and the shard keeps a sample of its timers as bookings. The foresight adds the steps that follow.
-//  2. As bookings are added, the leader reviews the seconds around the latest one. It works out how far behind the
+//  1. A firing has a fixed cost, and the shard keeps a histogram of its timers, made of samples. The costEstimator adds the steps that follow.
+//  2. As samples are added, the leader reviews the seconds around the latest one. It works out how far behind the
 //     shard would fall there, on a node that has taken over as many shards again.
-//  3. If that is too far, and the booking's process has a real part in it, those seconds are a crowd for that process.
+//  3. If that is too far, and the sample's process has a real part in it, those seconds are a hot spot for that process.
 //     The Gate refuses the starts that would add to it.
 //
-// All this is the leader's own opinion, and decides only what is logged. The next leader forms its own from the bookings.
+// All this is the leader's own opinion, and decides only what is logged. The next leader forms its own from the histogram.
 type HotSpotDetector struct {
 	leader        *term.Term
 	gate          *Gate
 	costEstimator costEstimator
-	// unreviewed is the work that has been booked since the last review.
+	// unreviewed is the work that has been added to the histogram since the last review.
 	unreviewed int64
 	// hotSpots has the one first that was reviewed longest ago.
 	hotSpots  []*hotSpot
 	recheckAt time.Duration
 }
 
-// A crowd is the due times at which a process is to set no more timers. They are in Unix milliseconds, and inclusive.
+// A hotSpot is the due times at which a process is to set no more timers. They are in Unix milliseconds, and inclusive.
 type hotSpot struct {
 	process     uint64
 	first, last int64
-	// cause is the booking that led to it.
+	// cause is the sample that led to it.
 	cause shard.TimerSample
-	// The gate keeps these, for the timers that are added to the crowd all the same.
+	// The gate keeps these, for the timers that are added to the hot spot all the same.
 	graceEnds, nextClosure time.Duration
 }
 
 func (c *hotSpot) covers(due int64) bool { return c.first <= due && due <= c.last }
 
-// NewHotSpotDetector reviews the first booking of the term, which may add to a crowd that an earlier leader knew.
+// NewHotSpotDetector reviews the first sample of the term, which may add to a hot spot that an earlier leader knew.
 func NewHotSpotDetector(t *term.Term, gate *Gate) *HotSpotDetector {
 	return &HotSpotDetector{leader: t, gate: gate, costEstimator: costEstimator{leader: t, gate: gate}, unreviewed: shard.Never / 2}
 }
@@ -109,7 +109,7 @@ func (a *HotSpotDetector) addSamples(sampled []shard.TimerSample) {
 // speed returns the work in a second that the shard can count on.
 func (a *HotSpotDetector) speed() int64 { return int64(a.leader.Env.Pace().Assured) }
 
-// firing returns what it takes to fire a booking's timers.
+// firing returns what it takes to fire a sample's timers.
 func (a *HotSpotDetector) firing(b shard.TimerSample) int64 {
 	if a.leader.Env.Pace().Cold && !b.Soon {
 		return b.Work * coldSlowdown
@@ -133,7 +133,7 @@ func (a *HotSpotDetector) add(c *hotSpot) {
 	a.gate.add(c, a.leader.Shard.CachedModel(c.cause.Definition))
 }
 
-// recheck drops the crowds that have passed or have thinned out.
+// recheck drops the hot spots that have passed or have thinned out.
 func (a *HotSpotDetector) recheck(now time.Duration) {
 	if len(a.hotSpots) == 0 || now < a.recheckAt {
 		return
@@ -152,7 +152,7 @@ func (a *HotSpotDetector) recheck(now time.Duration) {
 	})
 }
 
-// review returns the crowd that a booking is part of, or nil.
+// review returns the hot spot that a sample is part of, or nil.
 func (a *HotSpotDetector) review(cause shard.TimerSample, speed int64) *hotSpot {
 	process := a.leader.ProcessOf(cause.Definition)
 	var found *hotSpot
@@ -193,7 +193,7 @@ func (a *HotSpotDetector) hasPartIn(process uint64, period *busyPeriod, speed in
 	return own.count >= minSamples && own.work >= workIn(fireWithin, speed)/int64(minShare*len(processes))
 }
 
-// A busyPeriod is a run of bookings, each of which is due before those ahead of it have fired.
+// A busyPeriod is a run of samples, each of which is due before those ahead of it have fired.
 type busyPeriod struct {
 	first, work int64
 	// lastUnfit is the latest due time at which a timer would not fit, or zero if all do.

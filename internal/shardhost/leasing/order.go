@@ -18,7 +18,7 @@ type queuedJob struct {
 	instance uint64
 }
 
-// A rota is the state of a queue that has priorities or fairness keys.
+// A roundRobin is the state of a queue that has priorities or fairness keys.
 type roundRobin struct {
 	// turns has for each priority the group at which its round goes on.
 	turns map[int32]uint64

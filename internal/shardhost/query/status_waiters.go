@@ -10,9 +10,9 @@ import (
 // maxStatusWaiters keeps what each commit has to look at small.
 const maxStatusWaiters = 1024
 
-// statusWaiters delays the read of a message's status while the message is on offer. A publication is acknowledged by the
-// taker's receipt, a commit before the mailbox records the delivery. Its sender must not read it as buffered then.
-// The same goes for a signal, which is acknowledged by the receipts of the shards that have delivered it.
+// statusWaiters delays the read of a message's status while the message is being delivered. A publication is acknowledged by the
+// taker's ack, a commit before the correlation buffer records the delivery. Its sender must not read it as buffered then.
+// The same goes for a signal, which is acknowledged by the acks of the shards that have delivered it.
 type statusWaiters struct {
 	*Reader
 	waiting []versionWaiter

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A survey looks scanSpan ahead, at scanRows rows in each tick, and the next begins scanPause after its end.
+	// A scan looks scanSpan ahead, at scanRows rows in each tick, and the next begins scanPause after its end.
 	scanSpan, scanPause = 5 * time.Minute, 5 * time.Second
 	scanRows            = 4096
 	// fewColdTimers can be read at the usual pace in a small part of readAheadBy.
@@ -24,18 +24,18 @@ type coldTimerScan struct {
 	// horizon is the time before which timers are to be read now, in order for all to be read in time.
 	horizon int64
 
-	// cold has a count for each second after from. It is nil between surveys.
+	// cold has a count for each second after from. It is nil between scans.
 	cold []int
 	from int64
-	// process and cursor say where the survey goes on.
+	// process and cursor say where the scan goes on.
 	process uint64
 	cursor  []byte
 	nextAt  time.Duration
-	// found says that the survey has asked for rows since the last call of isNew.
+	// found says that the scan has asked for rows since the last call of isNew.
 	found bool
 }
 
-// advance does one tick's part of the survey.
+// advance does one tick's part of the scan.
 func (v *coldTimerScan) advance() {
 	now := v.leader.Runtime.Now()
 	if now < v.nextAt {
@@ -87,7 +87,7 @@ func (v *coldTimerScan) count() (finished bool) {
 	return true
 }
 
-// plan moves the horizon beyond each second whose timers, with all before them, cannot wait for the next survey.
+// plan moves the horizon beyond each second whose timers, with all before them, cannot wait for the next scan.
 func (v *coldTimerScan) plan() {
 	now := v.leader.Env.Now()
 	total := 0

@@ -41,7 +41,7 @@ const (
 // Timers that are set within readAheadBy of their due time are passed over. Their instances have just been used.
 type ReadAhead struct {
 	leader *term.Term
-	// near goes through all timers shortly before they are due, and early through those that the survey asks for.
+	// near goes through all timers shortly before they are due, and early through those that the scan asks for.
 	near, early timerPass
 	scan        coldTimerScan
 	sweeps      sweepReader

@@ -21,7 +21,7 @@ const (
 // A sweepReader has the rows that are about to expire read from the disk beforehand.
 //
 // Whatever is stored expires, so a shard that has run for longer than the retention sweeps as fast as it starts
-// instances. Those rows are in no cache, and the start of each instance and the mailbox of each message lie at
+// instances. Those rows are in no cache, and the start of each instance and the correlation buffer of each message lie at
 // a random place. Without this, all requests would wait for those reads, one after another.
 //
 // It stays a fixed number of sweeps ahead, so it needs no pace of its own.

@@ -14,12 +14,12 @@ import (
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
-// This file is what a Sender does with a receipt.
+// This file is what a Sender does with an ack.
 
 // askAgainSoon is the least time before an envelope is sent again.
 const askAgainSoon = 5 * time.Millisecond
 
-// onStored takes the first receipt of an envelope. Nothing depends on that of an offer, so the leader asks for the second at once,
+// onStored takes the first ack of an envelope. Nothing depends on that of a delivery attempt, so the leader asks for the second at once,
 // and logs them together. That saves the publication a commit. If the question fails, a Settle in the outbox takes over.
 func (s *Sender) onStored(sent *inFlightEnvelope, ack *record.Ack) {
 	if ack.SizeVT() == 0 {
@@ -52,7 +52,7 @@ func (s *Sender) confirm(sent *inFlightEnvelope, ack *record.Ack) {
 		ack.Crowded = true
 	}
 	if ack.GetOwed() != nil {
-		// The offer normally replaces this envelope. If the message goes to another wait, a young one learns that soon.
+		// The delivery attempt normally replaces this envelope. If the message goes to another wait, a young one learns that soon.
 		age := time.Duration(s.Shard.Now()-sent.OpenedAt) * time.Millisecond
 		sent.askAgainAfter = min(max(age, askAgainSoon), askAgainAfter)
 	}
@@ -124,7 +124,7 @@ func (s *Sender) onLogged(batch []*inFlightEnvelope, barriers []uint64, ok bool)
 	}
 }
 
-// ackOf returns the part of a command's receipt that answers one of its envelopes.
+// ackOf returns the part of a command's ack that answers one of its envelopes.
 func ackOf(envelope int, whole *record.Ack) *record.Ack {
 	if envelope < len(whole.GetEach()) {
 		return whole.Each[envelope]

@@ -42,7 +42,7 @@ const (
 	erasures
 )
 
-// bundleKindOf leaves out the envelopes that can be refused, wait for a hold, or are addressed to a range of slots.
+// bundleKindOf leaves out the envelopes that can be refused, wait for a barrier, or are addressed to a range of slots.
 func bundleKindOf(sent *shard.Outgoing) bundleKind {
 	switch m := sent.Other; {
 	case sent.IsAttempt:

@@ -8,25 +8,25 @@ import (
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
-// Shortcuts.
+// Direct replies.
 //
-// The problem: the reply to a publication waits until an offer is taken, and that to a request which opens a wait until the
-// mailbox has answered. So the request, the envelope, its receipt and the reply each cross the mesh, which takes longer the larger the cluster is.
+// The problem: the reply to a publication waits until a delivery attempt succeeds, and that to a request which opens a wait until the
+// correlation buffer has answered. So the request, the envelope, its ack and the reply each cross the mesh, which takes longer the larger the cluster is.
 //
-// The invariant: a shortcut answers a request only once its consequences are in place. The first shard learns of that later than
-// the client does, as it also would if its leader died between sending the reply and logging the receipt.
+// The invariant: a direct reply answers a request only once its consequences are in place. The first shard learns of that later than
+// the client does, as it also would if its leader died between sending the reply and logging the ack.
 //
 // The steps:
 //
 //  1. The router names the caller's attempt in the command.
-//  2. If the plain receipt of one envelope would end the hold, the first leader sends the response along with that envelope.
-//  3. If that is the receipt which the second leader gives, it also sends the response to the caller's node.
-//  4. The first leader replies as usual, and the caller takes whichever comes first. So a shortcut may be left out at any step.
+//  2. If the plain ack of one envelope would end the barrier, the first leader sends the response along with that envelope.
+//  3. If that is the ack which the second leader gives, it also sends the response to the caller's node.
+//  4. The first leader replies as usual, and the caller takes whichever comes first. So a direct reply may be left out at any step.
 //
-// An offer that is taken and settled stays so. But a late copy of an update can find nothing owed because its wait has meanwhile taken
-// the message, whose run has joined the hold. So step 3 is left out if the wait may have answered an offer.
+// A delivery attempt that has succeeded and is settled stays so. But a late copy of an update can find nothing owed because its wait has meanwhile taken
+// the message, whose run has joined the barrier. So step 3 is left out if the wait may have answered a delivery attempt.
 
-// isPlain reports whether a receipt says only that an offer is taken, or that a wait is owed nothing.
+// isPlain reports whether an ack says only that a delivery attempt has succeeded, or that a wait is owed nothing.
 func isPlain(m *record.Envelope, ack *record.Ack) bool {
 	plain := record.Ack{TookThrough: m.DeliveryAttempt.GetPosition()}
 	return ack.GetTookThrough() == plain.TookThrough && ack.SizeVT() == plain.SizeVT()
@@ -49,7 +49,7 @@ func isSuccess(reply *wire.Reply) bool {
 	return reply.Status == wire.Reply_DONE && reply.Response.Code == api.Code_OK && reply.Ack == nil
 }
 
-// A directReplier keeps what the commands of an entry say about shortcuts until that is committed.
+// A directReplier keeps what the commands of an entry say about direct replies until that is committed.
 type directReplier struct {
 	*term.Term
 	// attempts has one for each command, which may be nil.

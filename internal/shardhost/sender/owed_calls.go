@@ -16,7 +16,7 @@ const lookUpEvery = 10 * time.Millisecond
 const manyThrows = 16
 
 // owedCalls tells package flow which processes have spread calls that another shard is too busy for, so that this
-// shard takes no more of their starts. That is the process at the root of the caller's family, since clients start no other.
+// shard takes no more of their starts. That is the process at the root of the caller's call tree, since clients start no other.
 type owedCalls struct {
 	*term.Term
 	unreported []flow.Usage

@@ -8,15 +8,15 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// barrierTimeout is how long one attempt waits for a hold. A router that still wants the answer asks again.
+// barrierTimeout is how long one attempt waits for a barrier. A router that still wants the answer asks again.
 const barrierTimeout = 2 * time.Second
 
-// pendingReplies keeps the replies that wait for holds; see shard/outbox/reply_barrier.go.
+// pendingReplies keeps the replies that wait for barriers; see shard/outbox/reply_barrier.go.
 //
-// A hold is in the shard's rows. Only the waiting replies are kept here, and a caller whose reply is dropped
-// repeats its request and meets the same hold.
+// A barrier is in the shard's rows. Only the waiting replies are kept here, and a caller whose reply is dropped
+// repeats its request and meets the same barrier.
 type pendingReplies struct {
-	// pending has the replies for each hold, oldest first.
+	// pending has the replies for each barrier, oldest first.
 	pending map[uint64][]pendingReply
 	// order has every reply that was held within barrierTimeout, oldest first, even if it has been released.
 	order []pendingSince
@@ -31,9 +31,9 @@ type pendingReply struct {
 	reply replica.Reply
 	with  *wire.Reply
 	since time.Duration
-	// attempt is set if the caller takes a shortcut.
+	// attempt is set if the caller accepts a direct reply.
 	attempt *record.Attempt
-	// awaits is shard.Result.Awaits while that holds. The receipt then releases the reply without a look at any row.
+	// awaits is shard.Result.Awaits while that holds. The ack then releases the reply without a look at any row.
 	awaits uint64
 }
 
@@ -44,7 +44,7 @@ func (r *pendingReplies) add(barrier uint64, h pendingReply) {
 
 func (r *pendingReplies) waitFor(barrier uint64) bool { return r.pending[barrier] != nil }
 
-// latest returns the last reply that waits for a hold, or an empty one.
+// latest returns the last reply that waits for a barrier, or an empty one.
 func (r *pendingReplies) latest(barrier uint64) (h pendingReply) {
 	if pending := r.pending[barrier]; len(pending) > 0 {
 		h = pending[len(pending)-1]
@@ -52,7 +52,7 @@ func (r *pendingReplies) latest(barrier uint64) (h pendingReply) {
 	return h
 }
 
-// changed notes that the parts of a hold have changed, and reports whether any reply waits for it.
+// changed notes that the parts of a barrier have changed, and reports whether any reply waits for it.
 func (r *pendingReplies) changed(barrier uint64) bool {
 	pending := r.pending[barrier]
 	for n := range pending {
@@ -61,7 +61,7 @@ func (r *pendingReplies) changed(barrier uint64) bool {
 	return pending != nil
 }
 
-// decide gives the provisional replies that wait for a hold the outcome of their request.
+// decide gives the provisional replies that wait for a barrier the outcome of their request.
 func (r *pendingReplies) decide(barrier uint64, outcome func() *wire.Reply) {
 	for n, h := range r.pending[barrier] {
 		if h.with.Status == wire.Reply_NOT_YET {
@@ -70,7 +70,7 @@ func (r *pendingReplies) decide(barrier uint64, outcome func() *wire.Reply) {
 	}
 }
 
-// release sends the replies that waited for a hold.
+// release sends the replies that waited for a barrier.
 func (r *pendingReplies) release(barrier uint64) {
 	pending := r.pending[barrier]
 	delete(r.pending, barrier)

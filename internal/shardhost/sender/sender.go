@@ -21,10 +21,10 @@ import (
 // delay the envelopes for others.
 const window = 2048
 
-// maxWaiting is the part of the window that may wait for the receiver's holds, as a Settle does. A
-// hold ends only when other envelopes get through, so a window full of waiting envelopes could
+// maxWaiting is the part of the window that may wait for the receiver's barriers, as a Settle does. A
+// barrier ends only when other envelopes get through, so a window full of waiting envelopes could
 // deadlock. The rest is told not to wait, and is sent again when there is room, or else after a pause that doubles from
-// firstAskAgain to askAgainAfter. So a hold that ends soon is settled soon, however many long ones there are.
+// firstAskAgain to askAgainAfter. So a barrier that ends soon is settled soon, however many long ones there are.
 const (
 	maxWaiting, maxNextToWait    = window / 4, 16 * window
 	firstAskAgain, askAgainAfter = 20 * time.Millisecond, 500 * time.Millisecond
@@ -48,7 +48,7 @@ const (
 //
 //  1. Send gets the envelopes of each commit, and transmit hands them to the node, which forwards them to
 //     the receiver's leader.
-//  2. The receiver logs the envelope and replies with a receipt. It recognizes repeats.
+//  2. The receiver logs the envelope and replies with an ack. It recognizes repeats.
 //  3. confirm logs a confirmation in this shard, and applying that removes the envelope.
 //
 // If a step fails or the window is full, the destination is marked as having a backlog, and catchUp later
@@ -74,7 +74,7 @@ type Sender struct {
 	confirmations []byte
 	confirming    []*inFlightEnvelope
 	ackedBarriers []uint64
-	// unlogged has the confirmations of each hold's envelopes, from their receipts until they are logged.
+	// unlogged has the confirmations of each barrier's envelopes, from their acks until they are logged.
 	unlogged map[uint64][]*record.Confirmation
 }
 
@@ -87,7 +87,7 @@ type destination struct {
 	resting int
 	// nextToWait has a function for each resting Settle, which sends it at once unless its rest is over already.
 	nextToWait []func()
-	// retries is the part of the window that the backlog may fill. What waits for a hold does not count.
+	// retries is the part of the window that the backlog may fill. What waits for a barrier does not count.
 	retries flow.RetryWindow
 	// backlog says that the outbox has envelopes for these slots that are not in flight. The outbox is then
 	// scanned from its start. scanning says that a scan has stopped at cursor and is to go on.
@@ -170,9 +170,9 @@ type inFlightEnvelope struct {
 	shard.Outgoing
 	destination *destination
 	topic       topic
-	// askAgainAfter is set if the envelope is to be sent again, although its receipt is logged.
+	// askAgainAfter is set if the envelope is to be sent again, although its ack is logged.
 	askAgainAfter time.Duration
-	// waiting equals weight if the envelope may wait for a hold, and is zero otherwise.
+	// waiting equals weight if the envelope may wait for a barrier, and is zero otherwise.
 	weight, waiting int
 }
 
@@ -254,7 +254,7 @@ func (s *Sender) dispatch(dest *destination, envelope *shard.Outgoing) {
 	s.inFlight[envelope.Serial] = struct{}{}
 	switch {
 	case envelope.Other.GetLastSlot() > dest.slots.Last:
-		// The envelope is for a range of slots that more than one shard now owns. This receipt makes the shard
+		// The envelope is for a range of slots that more than one shard now owns. This ack makes the shard
 		// split it at the border.
 		s.confirm(new(sent), shard.ProbableBorder(dest.slots.Last+1))
 	case envelope.Other != nil && s.Shard.HoldsBack(envelope.Other):

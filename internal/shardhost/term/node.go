@@ -13,7 +13,7 @@ type Node interface {
 	// Deliver asks the owner of a slot to log a command. If there is a binding, the node first resolves it in
 	// the catalog and adds the result to the command. done may run on any loop.
 	Deliver(slot uint32, binding *record.Binding, command []byte, done func(*record.Ack, Outcome))
-	// Answer sends the responses of some shortcuts to the nodes that wait for them.
+	// Answer sends the responses of some direct replies to the nodes that wait for them.
 	Answer(directReplies []*record.DirectReply)
 	// Schedules returns the node's version of the catalog. If that differs from known, it also returns the
 	// timer start events that belong to the slots.

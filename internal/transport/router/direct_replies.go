@@ -11,7 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// This is the router's part of shardhost/shortcuts.go, by which a second shard answers a call to the first.
+// This is the router's part of shardhost/sender/direct_replies.go, by which a second shard answers a call to the first.
 
 // DirectReplyLife is how long after its sending an attempt can be answered by a direct reply.
 const DirectReplyLife = 500 * time.Millisecond
