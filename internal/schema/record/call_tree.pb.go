@@ -493,7 +493,7 @@ type Input struct {
 	Retries *api.UpdateJob `protobuf:"bytes,38,opt,name=retries,proto3" json:"retries,omitempty"`
 	// A repaired token that has stopped for the sake of the inputs before this turn.
 	Token *TokenTurn `protobuf:"bytes,39,opt,name=token,proto3" json:"token,omitempty"`
-	// The instance is to open anew the waits that an earlier release has migrated; see process/reroute.go.
+	// The instance is to open anew the waits that an earlier release has migrated; see process/run_upgrade.go.
 	Reroute bool `protobuf:"varint,300,opt,name=reroute,proto3" json:"reroute,omitempty"`
 	// It comes between the unfinished run and the backlog.
 	KeepsComputed bool `protobuf:"varint,51,opt,name=keeps_computed,json=keepsComputed,proto3" json:"keeps_computed,omitempty"`
@@ -818,7 +818,7 @@ func (x *TokenTurn) GetMove() uint32 {
 	return 0
 }
 
-// ConditionSpans says when a condition has held; see process/condition_spans.go.
+// ConditionSpans says when a condition has held; see process/element_conditional.go.
 type ConditionSpans struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The process.Origin of the write since which it holds, if that is known.

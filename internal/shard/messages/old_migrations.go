@@ -17,7 +17,7 @@ import (
 // The invariant: an instance takes one of those messages for each element, before the upgrade or after it.
 //
 // A wait that has kept another route than its element's first takes what it is owed there, like any wait before a later input.
-// Then process/reroute.go replaces it. Its successor is owed what has been stored for it since the migration, unless the instance has had that.
+// Then process/run_upgrade.go replaces it. Its successor is owed what has been stored for it since the migration, unless the instance has had that.
 
 // wasReplaced is in the rows of the alternatives of a message that the instance has taken, which may be older and not name that.
 const wasReplaced = "\x02"
