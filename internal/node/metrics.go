@@ -95,7 +95,7 @@ func (m *metrics) countRejections(identify identifier) identifier {
 	}
 	return func(ctx context.Context, authorization string) api.Caller {
 		caller := identify(ctx, authorization)
-		if caller.Doubt != nil && authorization != "" && ctx.Err() == nil {
+		if caller.AuthFailure != nil && authorization != "" && ctx.Err() == nil {
 			m.rejections.Inc()
 		}
 		return caller

@@ -10,14 +10,14 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// An awaited is a hold for which a result has named the one envelope, with the receipt that would settle that.
+// An awaited is a reply barrier for which a result has named the one envelope, with the ack that would settle that.
 type awaited struct {
 	hold         uint64
 	confirmation *record.Confirmation
 }
 
 // checkAwaits runs after every commit of every test. A leader releases a reply on the strength of Result.Awaits
-// alone, so the rows must say the same for as long as no effect names the hold.
+// alone, so the rows must say the same for as long as no effect names the reply barrier.
 func (r *replica) checkAwaits(results []Result, effects *Effects) {
 	const checked = 4
 	for _, result := range results[max(0, len(results)-checked):] {

@@ -11,8 +11,8 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// forEachKindOfCall runs a story in many orders, for a call within the family and a spread one, with up to two instances
-// between the caller and the process "leaf".
+// forEachKindOfCall runs a story in many orders, for a call within the call tree and a spread one, with up to two
+// instances between the caller and the process "leaf".
 func forEachKindOfCall(t *testing.T, story func(t *testing.T, c *eagerClient, call string)) {
 	for _, called := range []string{"leaf", "middle", "upper"} {
 		for _, loop := range []string{"", "; each x =[1]"} {
@@ -71,7 +71,7 @@ func TestACallThatEndsInTheRunThatMakesItLeavesNoChild(t *testing.T) {
 	})
 }
 
-// A small result comes both in the call's receipt and by itself, in either order.
+// A small result comes both in the call's ack and by itself, in either order.
 func TestAStartWaitsForWhatFollowsAChildThatEndsAtOnce(t *testing.T) {
 	short.Skip(t)
 	for _, size := range []int{10, 2 * calls.SmallEnvelope} {

@@ -51,7 +51,7 @@ func (c *cluster) mustBeMarkedTruly(key uint64) (stuck bool) {
 }
 
 func TestCallersAreMarkedHoweverReportsAreDelayedAndRepeated(t *testing.T) {
-	for name, call := range map[string]string{"in the family": "", "spread": "; each x =[1,2,3]", "paged": "; each x =for i in 1..300 return i"} {
+	for name, call := range map[string]string{"in the call tree": "", "spread": "; each x =[1,2,3]", "paged": "; each x =for i in 1..300 return i"} {
 		t.Run(name, func(t *testing.T) {
 			c := newDayLongCluster(t)
 			top, leaves := c.startTree(call)
@@ -74,7 +74,7 @@ func TestCallersAreMarkedHoweverReportsAreDelayedAndRepeated(t *testing.T) {
 	}
 }
 
-func TestAFamilyIsMarkedInTheCommitOfTheIncident(t *testing.T) {
+func TestACallTreeIsMarkedInTheCommitOfTheIncident(t *testing.T) {
 	c := newDayLongCluster(t)
 	top, leaves := c.startTree("")
 	c.toggleIncident(leaves[0])

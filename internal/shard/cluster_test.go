@@ -127,13 +127,13 @@ func (r *replica) outbox() (envelopes []*record.Envelope) {
 }
 
 var tableNames = map[byte]string{
-	rows.TableStart: "start", rows.TableBuffer: "mailbox", rows.TableMessageID: "message-id", rows.TableSignalID: "signal-id",
+	rows.TableStart: "start", rows.TableBuffer: "correlation-buffer", rows.TableMessageID: "message-id", rows.TableSignalID: "signal-id",
 	rows.TableInterest: "interest", rows.TableSeenSignal: "seen-signal", rows.TableAlias: "alias", rows.TableBroadcast: "broadcast",
-	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableTask: "sweep", rows.TableAux: "annex",
+	rows.TableMessage: "message", rows.TableInstance: "instance", rows.TableChange: "change", rows.TableSweep: "sweep", rows.TableTask: "sweep", rows.TableAux: "aux",
 	rows.TableBuffered: "buffered", rows.TableMessageSubscription: "message-subscription", rows.TableDirectory: "directory", rows.TableFanout: "fan-out",
 	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableTimerSample: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
 	rows.TableFanoutBarrier: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableIntervals: "stays", rows.TableKeptID: "kept-id",
-	rows.TableCallTree: "family", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableBarrier: "hold", rows.TableParked: "parked",
+	rows.TableCallTree: "call-tree", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableBarrier: "barrier", rows.TableParked: "parked",
 	rows.TableLocator: "locator", rows.TableSegment: "segment",
 }
 
@@ -141,7 +141,7 @@ var tableNames = map[byte]string{
 type cluster struct {
 	t      testing.TB
 	shards []*replica
-	// The stamp of a commit is from now to now + doubt.
+	// The stamp of a commit is from now to now + uncertainty.
 	now, uncertainty int64
 
 	definitions map[string]uint64

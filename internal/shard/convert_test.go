@@ -44,7 +44,7 @@ func TestRowsOfAnEarlierFormatAreConvertedOnce(t *testing.T) {
 	}
 }
 
-func TestAPositionFromBeforeTheUpgradeHasSeenTheSetbacksOfThatTime(t *testing.T) {
+func TestAPositionFromBeforeTheUpgradeHasSeenTheRollbacksOfThatTime(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		stored := storeInFormat(t, 3)
 		meta := rows.Parse[record.Meta](stored.Get(rows.In(rows.TableMeta)))

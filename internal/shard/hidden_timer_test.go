@@ -48,7 +48,7 @@ func TestTheTimersOfAMemberThatIsSetAsideHideNoneFromASignal(t *testing.T) {
 	require.Equal(t, 3, c.countEvents(key, "SIGNAL_RECEIVED"))
 }
 
-// storeAsUnlisted leaves a family as format 3 has stored it, without the lists of its timers.
+// storeAsUnlisted leaves a call tree as format 3 has stored it, without the lists of its timers.
 func (c *cluster) storeAsUnlisted(callTree uint64) {
 	r := c.home(callTree)
 	r.reopenInFormat(3, func() {
@@ -61,7 +61,7 @@ func (c *cluster) storeAsUnlisted(callTree uint64) {
 	})
 }
 
-func TestTheLateTimersOfAnOldFamilyGoBeforeASignal(t *testing.T) {
+func TestTheLateTimersOfAnOldCallTreeGoBeforeASignal(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "work: serviceTask; job work\nstart -> work")
 	c.deploy("p", ticksBesideAChild+waitsFromTheStart)
@@ -73,7 +73,7 @@ func TestTheLateTimersOfAnOldFamilyGoBeforeASignal(t *testing.T) {
 	require.Equal(t, 3, c.countEvents(key, "SIGNAL_RECEIVED"))
 }
 
-func TestAnOldFamilyWithoutItsFirstInstanceIsUpgradedOnce(t *testing.T) {
+func TestAnOldCallTreeWithoutItsFirstInstanceIsUpgradedOnce(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "work: serviceTask; job work\nstart -> work")
 	c.deploy("middle", ticksBesideAChild+waitsFromTheStart)
@@ -89,7 +89,7 @@ func TestAnOldFamilyWithoutItsFirstInstanceIsUpgradedOnce(t *testing.T) {
 	require.Equal(t, 3, c.countEvents(middle, "SIGNAL_RECEIVED"))
 }
 
-func TestADeadlineOfAnOldFamilyComesAfterTheEarlierTimersOfAllItsMembers(t *testing.T) {
+func TestADeadlineOfAnOldCallTreeComesAfterTheEarlierTimersOfAllItsMembers(t *testing.T) {
 	const children = 100
 	c := newDayLongCluster(t)
 	c.deploy("q", "nap: intermediateCatchEvent; duration PT25S\nstart -> nap")

@@ -244,7 +244,7 @@ func TestAJournalSaysSoIfAWaitIsLaterThanItsInputsAreKept(t *testing.T) {
 	}
 }
 
-func TestAJournalSaysSoIfAMailboxAnswersLaterThanMessagesAreKept(t *testing.T) {
+func TestAJournalSaysSoIfABufferAnswersLaterThanMessagesAreKept(t *testing.T) {
 	for late, want := range map[int64]int{23 * 60 * minute: 0, 25 * 60 * minute: 1} {
 		c := newDayLongCluster(t)
 		c.deploy("p", takesMessage+"start -> take")

@@ -46,7 +46,7 @@ func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "paid: receiveTask; message paid k2\nlate: intermediateCatchEvent; duration PT20S\nstop: endEvent; terminate\n"+
 		"long: "+longScript+"\nstart -> paid\nstart -> late -> long -> stop")
-	key := c.must("unknown to the mailbox", "k1", start("p", "", nil))
+	key := c.must("unknown to the correlation buffer", "k1", start("p", "", nil))
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	c.now += 20 * state.Second
 	c.commit(c.home(key), work(1, 0, 0))
@@ -90,7 +90,7 @@ func TestATimerThatLeadsToARuntimeInstructionIsADeadline(t *testing.T) {
 	require.False(t, c.hasEvent(known, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
 	c.settle()
 
-	unknown := c.must("unknown to the mailbox", "k1", req)
+	unknown := c.must("unknown to the correlation buffer", "k1", req)
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	passDeadline(unknown)
 	require.True(t, c.hasEvent(unknown, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
@@ -112,7 +112,7 @@ func TestATimerThatLeadsToACompletionConditionIsADeadline(t *testing.T) {
 	}
 }
 
-// Items do not wait for each other's mailboxes, so this timer leaves no note.
+// Items do not wait for each other's correlation buffers, so this timer leaves no note.
 func TestAMessageStaysOwedIfTheTimerOfAnotherItemEndsItsWait(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "sub: subProcess; each n =[1,2]; until =true\n  paid: receiveTask; message paid k2\n  late: intermediateCatchEvent; duration PT20S\n"+
@@ -187,7 +187,8 @@ func deployRelatives(c *cluster) {
 	c.deploy("crier", late+"cry: endEvent; signal s3\nstart -> late -> cry")
 }
 
-// settleWithoutMessages is like settle while no wait and no mailbox hear from each other, unless they share a shard.
+// settleWithoutMessages is like settle while no wait and no correlation buffer hear from each other, unless they share
+// a shard.
 func (c *cluster) settleWithoutMessages() {
 	for range 20 {
 		for _, r := range c.shards {
@@ -204,7 +205,7 @@ func (c *cluster) settleWithoutMessages() {
 	}
 }
 
-// passWithoutMessages lets a timer fall due, and then lose its patience.
+// passWithoutMessages lets a timer fall due, and then reach its preemption timeout.
 func (c *cluster) passWithoutMessages(span int64) {
 	for _, span := range []int64{span, calltrees.PreemptionTimeout} {
 		c.now += span
@@ -244,7 +245,7 @@ func mustHaveDeadline(t *testing.T, model string) {
 	require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
 
 	c.now += 2 * hour
-	unknown := startElsewhere("unknown to the mailbox", c.settleWithoutMessages)
+	unknown := startElsewhere("unknown to the correlation buffer", c.settleWithoutMessages)
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	passDeadline()
 	if c.anyHasEvent("SIGNAL_RECEIVED") {
@@ -293,7 +294,7 @@ func TestAMessageWaitsForAPathThatWasDeployedAfterItsWaitOpened(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("ship", "cleared: receiveTask; message cleared k2\ncall: callActivity; call leg\nstart -> cleared -> call")
 	started := c.submit(c.command("r", "k1", start("ship", "", nil)))
-	require.True(t, c.shards[0].BarrierIsPending(started.Barrier), "the mailbox has not heard of the wait")
+	require.True(t, c.shards[0].BarrierIsPending(started.Barrier), "the correlation buffer has not heard of the wait")
 	c.deploy("leg", "news: intermediateCatchEvent; signal s3\nstart -> news")
 	c.settle()
 	require.False(t, c.shards[0].BarrierIsPending(started.Barrier))

@@ -8,8 +8,9 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Two instances of p wait, and one moves to q. Before the mailbox hears of that, the other takes a message, whose
-// publication is acknowledged on the receipt of the offer. The message is new to q, so a cancellation must not overtake it.
+// Two instances of p wait, and one moves to q. Before the correlation buffer hears of that, the other takes a message,
+// whose publication is acknowledged on the ack of the attempt. The message is new to q, so a cancellation must not
+// overtake it.
 func TestAMigratedInstanceTakesAMessageThatWasAcknowledgedBeforeItsHandOver(t *testing.T) {
 	const closing, opening, answer = 0, 1, 2
 	for name, order := range map[string][]int{

@@ -17,7 +17,7 @@ import (
 
 const waitsOnce = "take: receiveTask; message item k2\nquit: boundaryEvent; on take; duration PT1M\nstart -> take"
 
-// attempts returns the offers in the outbox of k2's shard.
+// attempts returns the attempts in the outbox of k2's shard.
 func (c *cluster) attempts() []*record.Envelope {
 	return slices.DeleteFunc(c.shards[1].outbox(), func(m *record.Envelope) bool { return m.DeliveryAttempt == nil })
 }

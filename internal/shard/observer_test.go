@@ -29,16 +29,17 @@ type observer struct {
 	sentAt    map[string]int
 	// accepted has the first answer to each request that was not refused.
 	accepted map[string]acceptance
-	// inQueue has the requests that wait for their turn, by their holds.
+	// inQueue has the requests that wait for their turn, by their reply barriers.
 	inQueue map[uint64]*api.Request
 	// queuedAt has the time at which each of those first came, by its id. The waits that it opens count from then.
 	queuedAt map[string]int64
-	// held has the holds that replies wait for, and queuedJobs what a leader would believe.
+	// held has the reply barriers that replies wait for, and queuedJobs what a leader would believe.
 	held                     map[holdOn]bool
 	queuedJobs, withheldJobs map[JobChange]bool
 	signals                  map[string]*seenSignal
 	messages                 map[uint64]*seenMessage
-	// openWaits has each instance's message waits, and stays those that were left by an instance which may come back.
+	// openWaits has each instance's message waits, and intervals those that were left by an instance which may come
+	// back.
 	openWaits map[uint64][]process.Wait
 	stays     map[consumerID][]interval
 }

@@ -291,7 +291,7 @@ func TestAFailureInASuspensionUndoesNothingThatCameAfterIt(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-func TestTheResultOfASuspendedFamilysChildDoesNotUndoALaterWrite(t *testing.T) {
+func TestTheResultOfASuspendedCallTreesChildDoesNotUndoALaterWrite(t *testing.T) {
 	withEitherClock(t, func(t *testing.T, c *cluster) {
 		c.deploy("q", "look: serviceTask; job look\nstart -> look")
 		c.deploy("p", "leg: callActivity; call q\nrest: serviceTask; job rest\nstart -> leg -> rest")

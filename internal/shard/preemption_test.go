@@ -77,7 +77,7 @@ func TestASuspensionLeavesNoBacklogAheadOfADeadline(t *testing.T) {
 	require.Equal(t, 1, c.countEvents(key, "TIMER_FIRED"))
 }
 
-func TestADeadlineDoesNotPassAMailboxThatAnswers(t *testing.T) {
+func TestADeadlineDoesNotPassABufferThatAnswers(t *testing.T) {
 	for _, fault := range []string{"none", "an outage of its own shard"} {
 		t.Run(fault, func(t *testing.T) {
 			c := newDayLongCluster(t)
@@ -105,7 +105,7 @@ func TestADeadlineThatPassesASilentShardTakesAnEarlierOfferAlong(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{c.countEvents(key, "MESSAGE_RECEIVED"), c.countEvents(key, "TIMER_FIRED")})
 }
 
-func TestADeadlinePassesAMailboxThatWaitsForASilentShard(t *testing.T) {
+func TestADeadlinePassesABufferThatWaitsForASilentShard(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "a: receiveTask; message a k2\nlate: boundaryEvent; on a; duration PT1S\nstart -> a")
 	c.tell("m", publish("a", "k2", hour, nil))
@@ -151,7 +151,7 @@ func TestADeadlineDoesNotPassAnEarlierTimerOfItsChild(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-func TestABatchResumesTheMembersOfAFamilyTogether(t *testing.T) {
+func TestABatchResumesTheMembersOfACallTreeTogether(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("leaf", "form: serviceTask; job form\nstart -> form")
 	c.deploy("q", "leg: callActivity; call leaf\nstart -> leg")
@@ -191,7 +191,7 @@ func (c *cluster) resumeByBatch(found []uint64, afterSlice func(), conditions ..
 	return done.Completed
 }
 
-func TestTheOverdueTimersOfAFamilyFireInOrder(t *testing.T) {
+func TestTheOverdueTimersOfACallTreeFireInOrder(t *testing.T) {
 	const parent = "leg: callActivity; call q\nremind: boundaryEvent; on leg; duration PT3S; non-interrupting\nlate: boundaryEvent; on leg; duration PT41S\nstart -> leg"
 	for _, suspends := range []bool{false, true} {
 		c := newDayLongCluster(t)
@@ -213,7 +213,7 @@ func TestTheOverdueTimersOfAFamilyFireInOrder(t *testing.T) {
 	}
 }
 
-func TestTheTimersOfAnOldFamilyFireInOrderBeforeTheyAreListed(t *testing.T) {
+func TestTheTimersOfAnOldCallTreeFireInOrderBeforeTheyAreListed(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("q", "nap: intermediateCatchEvent; duration PT25S\nstart -> nap")
 	c.deploy("p", "leg: callActivity; call q\nlate: boundaryEvent; on leg; duration PT28S\nstart -> leg")
@@ -264,7 +264,7 @@ func TestABatchForASignalResumesOnlyWhatItsSearchHasFound(t *testing.T) {
 	require.EqualValues(t, 1, c.resumeByBatch(c.suspendedWithChild()[:1], c.settle, &api.Condition{Field: api.FieldSignalKey}))
 }
 
-func TestABatchForASignalResumesAFamilyTogether(t *testing.T) {
+func TestABatchForASignalResumesACallTreeTogether(t *testing.T) {
 	for _, items := range []int{1, 20_000} {
 		c := newDayLongCluster(t)
 		c.deploy("q", fmt.Sprintf("busy: task; each n =for i in 1..%d return i; sequential\n", items)+

@@ -198,7 +198,7 @@ func TestAKeyWhoseReceiverIsCutOffRefusesPublicationsAndLosesNone(t *testing.T) 
 	c.mustLeaveNothing()
 }
 
-func TestAMailboxsOnlyMessageTakesTwoRowsAndKeepsItsID(t *testing.T) {
+func TestABuffersOnlyMessageTakesTwoRowsAndKeepsItsID(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message item k2\nstart -> take -> end")
 	c.must("r", "k1", start("p", "", nil))

@@ -158,7 +158,8 @@ func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
 // HoldsBack reports whether an envelope of the outbox has to wait for another one.
 func (s *Shard) HoldsBack(m *record.Envelope) bool { return s.signalWaits.HoldsBack(m) }
 
-// RootDefinition returns the definition that the first instance of a family was started with, or zero if the member is gone.
+// RootDefinition returns the definition that the first instance of a call tree was started with, or zero if the member
+// is gone.
 func (s *Shard) RootDefinition(member uint64) uint64 {
 	defer s.instances.Release()
 	if i := s.instances.Get(member); i != nil {
@@ -182,9 +183,9 @@ func (s *Shard) withVariables(m *record.Envelope) *record.Envelope {
 	return m
 }
 
-// BarrierIsPending reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
-// unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
-// since their receipts stay true, and that saves the reply a commit.
+// BarrierIsPending reports whether a reply still has to wait for a Result.Barrier. It is for use between commits.
+// unlogged has confirmations of the reply barrier's envelopes that are on their way into the log. They count already,
+// since their acks stay true, and that saves the reply a commit.
 func (s *Shard) BarrierIsPending(name uint64, unlogged ...*record.Confirmation) bool {
 	return s.barriers.Counts(name, unlogged...) || outbox.IsOfDelivery(name) && (s.correlationBuffers.Delays(name, unlogged) || s.directory.Delays(name, unlogged))
 }

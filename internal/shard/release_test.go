@@ -202,7 +202,7 @@ func TestAChildKeepsItsPlaceWhenItsParentIsResumedFirst(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-func TestAPlaceThatItsMailboxHasLostIsAnnouncedAgain(t *testing.T) {
+func TestAPlaceThatItsBufferHasLostIsAnnouncedAgain(t *testing.T) {
 	c := newLosingCluster(t, loopsThroughAJob)
 	key := c.begin("r")
 	c.tell("suspend", suspension(key, false))

@@ -16,14 +16,14 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// A delayingNetwork keeps replies for holds as leaders do. Each envelope and each reply takes some ticks.
+// A delayingNetwork keeps replies for reply barriers as leaders do. Each envelope and each reply takes some ticks.
 type delayingNetwork struct {
 	*cluster
 	random *rand.Rand
 	tick   int
 	// slow has each shard do one small batch of its own work in a tick, instead of all.
 	slow bool
-	// due has what is to happen in each tick, and held the replies that wait for each hold.
+	// due has what is to happen in each tick, and held the replies that wait for each reply barrier.
 	due  map[int][]func()
 	held map[holdOn][]func()
 }

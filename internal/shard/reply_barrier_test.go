@@ -364,7 +364,7 @@ func TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *eagerClient) {
 		c.deploy("p", "work: serviceTask; job work\nnote: boundaryEvent; on work; message item k2; non-interrupting\n"+
 			"hear: intermediateCatchEvent; signal s1\nstart -> work\nnote -> hear")
-		const messages = 40 // They take several offers.
+		const messages = 40 // They take several attempts.
 		for n := range messages {
 			c.then(fmt.Sprint(n), publish("item", "k2", hour, nil))
 		}
@@ -372,7 +372,7 @@ func TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages(t *testing.T) {
 	})
 }
 
-// Each of these would wait for itself, or for work that never ends, if holds followed everything.
+// Each of these would wait for itself, or for work that never ends, if reply barriers followed everything.
 func TestEveryStartIsAcknowledged(t *testing.T) {
 	short.Skip(t)
 	for name, model := range map[string]string{

@@ -70,7 +70,7 @@ var rollbacks = map[string]func(*losingCluster, func()){
 	},
 }
 
-func TestAnInstanceThatIsSetBackUsesNoKeyAgain(t *testing.T) {
+func TestAnInstanceThatIsRolledBackUsesNoKeyAgain(t *testing.T) {
 	for name, rollBack := range rollbacks {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, afterInspection)
@@ -90,7 +90,7 @@ func TestAnInstanceThatIsSetBackUsesNoKeyAgain(t *testing.T) {
 	}
 }
 
-func TestAnInstanceThatIsSetBackNumbersNoEvaluationOrSubscriptionAgain(t *testing.T) {
+func TestAnInstanceThatIsRolledBackNumbersNoEvaluationOrSubscriptionAgain(t *testing.T) {
 	for name, rollBack := range rollbacks {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, "inspect: serviceTask; job inspect\n"+decides+"\nwait: receiveTask; message item k1\nstart -> inspect -> rule -> wait")

@@ -19,7 +19,7 @@ import (
 // A command is known by its identity and not by its place in the log, because its sender repeats it.
 //
 // An instance is set aside without being loaded, since loading it may be what panics. Its row moves
-// to its annex, where it stays for whoever investigates, and the shard treats it as no longer kept.
+// to its auxiliary rows, where it stays for whoever investigates, and the shard treats it as no longer kept.
 // The rows of its waits cannot be found without loading it, so each part deletes such a row when it
 // meets one.
 

@@ -23,11 +23,12 @@ import (
 // A depot carries the main job's shipments through three shards, a batch at a time.
 type depot struct {
 	*cluster
-	// queued has each shard's next entry, and booked the references of each batch's bookings.
+	// queued has each shard's next entry, and booked the references of each batch's timer samples.
 	queued map[*replica][][]byte
 	booked [][]string
 	ids    int
-	// noise, if it is set, gives the ids and variables of the real benchmark, and holds that end in another order than they began.
+	// noise, if it is set, gives the ids and variables of the real benchmark, and waits that end in another order than
+	// they began.
 	noise *rand.Rand
 	// closed ends the starts.
 	closed bool

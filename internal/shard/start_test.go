@@ -96,7 +96,7 @@ func TestTheRepeatOfAnAwaitedStartGetsItsFirstAnswerAfterAnErasure(t *testing.T)
 	}
 }
 
-// The erasure of a long journal sweeps the annex, in which the result is kept.
+// The erasure of a long journal sweeps the auxiliary rows, among which the result is kept.
 func TestTheResultOfAnErasedInstanceOutlastsItsLongJournalAndASplit(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "add: scriptTask; script n =x; each x =for i in 1..500 return i; sequential\nstart -> add")

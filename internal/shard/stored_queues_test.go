@@ -30,7 +30,7 @@ func withStoredQueue(t *testing.T, name string, play func(t *testing.T, c *clust
 	}
 }
 
-// Format 3 kept no early write for a modification. The steps before the bar were made in that format.
+// Format 3 kept no out-of-order write for a modification. The steps before the bar were made in that format.
 func TestOnlyTheOwnVariablesOfAnOldModificationAreRestored(t *testing.T) {
 	for story, want := range map[string]string{"am|": "300", "pm|": "300", "amb|": "2", "am|b": "2", "am|s": "100", "a|mb": "2", "ao|": "1", "aLmL|": "300", "amM|": "400", "aO|": "7", "ams|": "100", "amsb|": "2"} {
 		before, after, _ := strings.Cut(story, "|")

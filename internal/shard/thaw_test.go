@@ -79,7 +79,7 @@ func (c *cluster) calmDown() {
 	}
 }
 
-// resumeAll uses a batch operation, which resumes a family together.
+// resumeAll uses a batch operation, which resumes a call tree together.
 func (c *cluster) resumeAll() {
 	b := &api.Batch{Key: 1 << 20, Plan: &api.BatchPlan{Type: api.BatchPlan_RESUME_PROCESS_INSTANCE}}
 	for _, r := range c.shards {

@@ -27,8 +27,9 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 	return first, next
 }
 
-// SweptWith returns the row that a sweep will read after another, or nil. It has to read that one to tell. origin is the
-// row of UpcomingSweeps that has led there. The way is from a message to its mailbox, and from a locator through the journal to the start.
+// SweptWith returns the row that a sweep will read after another, or nil. It has to read that one to tell. origin is
+// the row of UpcomingSweeps that has led there. The way is from a message to its correlation buffer, and from a locator
+// through the journal to the start.
 func (s *Shard) SweptWith(origin, row []byte) []byte {
 	switch {
 	case row[0] == messages.RowKey(0)[0]:

@@ -26,7 +26,7 @@ func (r *Rules) authenticate(ctx, waitCtx context.Context, authorization string,
 		return ctx, release
 	}
 	caller := r.Identify(waitCtx, authorization)
-	if caller.Doubt == nil {
+	if caller.AuthFailure == nil {
 		// Most calls end before the first check, and so need no goroutine.
 		first := time.AfterFunc(recheckInterval, func() {
 			defer end(api.ErrCredentialLapsed)

@@ -160,7 +160,7 @@ func TestNoMemberHoldsUpAnEventLoop(t *testing.T) {
 	rules := Rules{Timeout: time.Hour}
 	rules.Identify = func(ctx context.Context, authorization string) api.Caller {
 		if authorization == "new" && ctx.Err() != nil {
-			return api.Caller{Doubt: api.Failure(api.Code_UNAVAILABLE, "no time")}
+			return api.Caller{AuthFailure: api.Failure(api.Code_UNAVAILABLE, "no time")}
 		} else if authorization == "new" {
 			noteAsked()
 			<-provider

@@ -23,7 +23,7 @@ func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc
 	if r.Identify != nil {
 		config.Admit = func(ctx context.Context, method, authorization string, end context.CancelCauseFunc) (context.Context, func(), *api.Response) {
 			admitted, release := r.authenticate(ctx, noWait, authorization, end)
-			if api.CallerOf(admitted).Doubt.GetCode() == api.Code_UNAVAILABLE {
+			if api.CallerOf(admitted).AuthFailure.GetCode() == api.Code_UNAVAILABLE {
 				rpc.WithWaitBudget(ctx, func(waitCtx context.Context) { admitted, release = r.authenticate(ctx, waitCtx, authorization, end) })
 			}
 			return admitted, release, api.Refuses(admitted, method, roles[method], api.AnyAction)

@@ -21,7 +21,7 @@ import (
 func patient() Rules {
 	return Rules{Timeout: time.Hour, Logger: shortTimeout.Logger, Identify: func(_ context.Context, authorization string) api.Caller {
 		if authorization != "good" {
-			return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "unknown")}
+			return api.Caller{AuthFailure: api.Failure(api.Code_UNAUTHENTICATED, "unknown")}
 		}
 		return api.Caller{Role: api.RoleAdmin}
 	}}

@@ -41,8 +41,8 @@ type Caller struct {
 	Grants
 	// Audit, if not nil, records a request that was refused to the caller. about has names and values in turn.
 	Audit func(caller *Caller, operation string, outcome Code, about ...any)
-	// Doubt, if not nil, is the refusal that says why the credential was not accepted.
-	Doubt *Response
+	// AuthFailure, if not nil, is the refusal that says why the credential was not accepted.
+	AuthFailure *Response
 }
 
 // ErrCredentialLapsed is the cause with which a call's context ends when its credential expires or
@@ -88,7 +88,7 @@ func Forbids(ctx context.Context, needed Role) *Response {
 	return CallerOf(ctx).Forbids(ctx, needed, 0)
 }
 
-// Refuses is Forbids for a door that grants of some actions open too. It records a refusal under the name of the operation.
+// Refuses is Forbids for an entry point that grants of some actions open too. It records a refusal under the name of the operation.
 func Refuses(ctx context.Context, operation string, needed Role, otherwise Actions) *Response {
 	caller := CallerOf(ctx)
 	refusal := caller.Forbids(ctx, needed, otherwise)
@@ -111,8 +111,8 @@ func (c *Caller) Forbids(ctx context.Context, needed Role, otherwise Actions) *R
 	switch {
 	case c == nil || needed == RoleAnyone:
 		return nil
-	case c.Doubt != nil:
-		return c.Doubt
+	case c.AuthFailure != nil:
+		return c.AuthFailure
 	case ctx.Err() != nil && errors.Is(context.Cause(ctx), ErrCredentialLapsed):
 		return Failure(Code_UNAUTHENTICATED, "%v: repeat it with a valid token", ErrCredentialLapsed)
 	case needed == 0:

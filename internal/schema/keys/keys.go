@@ -92,8 +92,8 @@ const (
 	variableBlockMask = 1<<(slotShift-variableHashBits) - 1
 )
 
-// OfVariable returns the key of a variable, given the key of its scope and the version that activated that.
-// A version can come again after a setback, so a scope whose key is from beyond that jump of the counter goes by its key.
+// OfVariable returns the key of a variable, given the key of its scope and the version that activated that. A version
+// can come again after a rollback, so a scope whose key is from beyond that jump of the counter goes by its key.
 func OfVariable(instance, scope, version uint64, name []byte) uint64 {
 	seed := instance + version<<32
 	if scope&computedFlag == 0 && Block(scope) >= Block(instance)+1<<lowBlockBits {

@@ -9,8 +9,8 @@ import (
 const smallVariables = 1024
 
 // A CommandDecoder decodes one command after another into the same memory. That goes for the command itself, its
-// request, updates, offers and confirmations, and for a start, a publication or a job's completion with its variables. All other
-// parts, and all texts, may be kept. The zero value is ready for use.
+// request, updates, attempts and confirmations, and for a start, a publication or a job's completion with its
+// variables. All other parts, and all texts, may be kept. The zero value is ready for use.
 type CommandDecoder struct {
 	parts         Scratch
 	confirmations reuse.Values[roomyConfirmation]

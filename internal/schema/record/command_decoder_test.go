@@ -69,7 +69,7 @@ func TestVariablesThatAreKeptStayAsTheyWere(t *testing.T) {
 	require.Equal(t, `{"a":1}{"b":2}`, string(bytes.Join(kept, nil)))
 }
 
-func TestAMailboxIsDecodedIntoScratchMemory(t *testing.T) {
+func TestABufferIsDecodedIntoScratchMemory(t *testing.T) {
 	var s Scratch
 	for _, want := range []*CorrelationBuffer{
 		{Last: 2, Newest: &BufferedMessage{Message: 1}, Consumers: []*Consumer{{First: &Subscription{Wait: 1}, AttemptTo: &Subscription{Wait: 2}}, {Cursor: 1}}, StartsDue: true},

@@ -66,7 +66,7 @@ func fieldsOf(encoded []byte) (set fieldSet) {
 
 func (set fieldSet) has(number uint) bool { return set&(1<<number) != 0 }
 
-// DecodeEnvelope uses scratch memory only for an update or an offer. The caller may keep any other envelope.
+// DecodeEnvelope uses scratch memory only for an update or a delivery attempt. The caller may keep any other envelope.
 func (s *Scratch) DecodeEnvelope(encoded []byte) (*Envelope, error) {
 	fields := fieldsOf(encoded)
 	if !fields.has(envelopeWait) && !fields.has(envelopeAttempt) {
@@ -87,7 +87,7 @@ func (s *Scratch) DecodeEnvelope(encoded []byte) (*Envelope, error) {
 	return m, m.UnmarshalVT(encoded)
 }
 
-// DecodeBuffer decodes into an empty mailbox.
+// DecodeBuffer decodes into an empty correlation buffer.
 func (s *Scratch) DecodeBuffer(encoded []byte, b *CorrelationBuffer) (err error) {
 	for len(encoded) > 0 && err == nil {
 		number, size, content := firstField(encoded)

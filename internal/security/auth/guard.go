@@ -90,9 +90,9 @@ func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
 	}
 	switch {
 	case errors.Is(err, errUnchecked):
-		return api.Caller{Doubt: api.RefuseForNow(api.Code_UNAVAILABLE, "%v", err)}
+		return api.Caller{AuthFailure: api.RefuseForNow(api.Code_UNAVAILABLE, "%v", err)}
 	case err != nil:
-		return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
+		return api.Caller{AuthFailure: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
 	}
 	return api.Caller{Role: found.Role, Grants: found.Grants, Name: strings.ToValidUTF8(found.name[:min(len(found.name), api.MaxName)], "")}
 }

@@ -99,7 +99,7 @@ func TestTheClaimsOfAnOIDCTokenGiveGrantsAndGroups(t *testing.T) {
 	} {
 		token := provider.Sign(map[string]any{"roles": roles, "org": map[string]any{"groups": []string{"Night shift"}}})
 		caller := guard.Identify(t.Context(), "Bearer "+token)
-		require.Nil(t, caller.Doubt)
+		require.Nil(t, caller.AuthFailure)
 		require.Equal(t, want, Roles{caller.Role, caller.Grants}.String())
 	}
 }

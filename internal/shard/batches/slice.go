@@ -184,8 +184,9 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	return true
 }
 
-// bringCallTreeForward gives the other members of an instance's family their turns ahead of all its inputs. So the members that one
-// operation resumes go on as by one input, and no overdue deadline passes the end that another has held.
+// bringCallTreeForward gives the other members of an instance's call tree their turns ahead of all its inputs. So the
+// members that one operation resumes go on as by one input, and no overdue deadline passes the end that another has
+// held.
 func (r *sliceRun) bringCallTreeForward(i *instances.Instance) {
 	if i.Key == i.CallTree() {
 		r.bringChildrenForward(i, i.Key)

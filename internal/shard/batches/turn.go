@@ -8,15 +8,16 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A turn that an instance before the cursor has yet to take is in one of two places. It is queued at the instance's family,
-// or it is put by, because it came up while its operation was suspended. Either way it has a row in rows.TableBatchTurn.
+// A turn that an instance before the cursor has yet to take is in one of two places. It is queued at the instance's
+// call tree, or it is put by, because it came up while its operation was suspended. Either way it has a row in
+// rows.TableBatchTurn.
 
 // turnsPutBy is the prefix of the rows that hold the turns themselves. No key of an operation has the highest bit.
 func turnsPutBy(operation uint64) rows.Key { return queuedTurns(operation | 1<<63) }
 
 func queuedTurns(operation uint64) rows.Key { return rows.In(rows.TableBatchTurn).Number(operation) }
 
-// queue leaves a turn to the family of an instance.
+// queue leaves a turn to the call tree of an instance.
 func (bo *Operations) queue(i *instances.Instance, in *record.Input) {
 	bo.Rows.Put(queuedTurns(in.Batch.Batch).Key(in.Instance), []byte{})
 	bo.CallTrees.Enqueue(i.Instance, in)

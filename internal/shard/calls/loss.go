@@ -66,7 +66,7 @@ func (ct *Table) onOrphanedThrow(t *record.Throw) {
 	}
 }
 
-// IsRunningChild is true only for the child of a spread call. A loss cannot part the members of a family.
+// IsRunningChild is true only for the child of a spread call. A loss cannot part the members of a call tree.
 func IsRunningChild(inst *process.Instance) bool {
 	return inst.Caller.Instance != 0 && inst.Caller.CallTree == 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
 }

@@ -43,7 +43,7 @@ func backlogOf(inst *process.Instance) rows.Key {
 	return lane(inst.CallTree(), laneBacklog).Key(inst.Key)
 }
 
-// Backlog returns what an instance's annex says about its backlog.
+// Backlog returns what an instance's auxiliary rows say about its backlog.
 func (ft *Table) Backlog(instance uint64) *record.Backlog {
 	return cmp.Or(rows.Load[record.Backlog](ft.Rows, rows.Aux(instance, rows.AuxBacklog)), new(record.Backlog))
 }
@@ -63,7 +63,7 @@ func (ft *Table) resizeBacklog(in *record.Input, bytes int) {
 	ft.saveBacklog(instance, b)
 }
 
-// Collect adds an input to an instance's backlog, at its own time and with its own cause.
+// Collect adds an input to an instance's backlog, at its own time and with its own causal context.
 func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	in.Instance = inst.Key
 	in.Serial = cmp.Or(in.Serial, ft.NextSerial())
@@ -76,7 +76,7 @@ func (ft *Table) Collect(inst *process.Instance, in *record.Input) {
 	ft.openBacklog(inst)
 }
 
-// openBacklog makes an instance's backlog a lane of the queue, and the present holds wait for it.
+// openBacklog makes an instance's backlog a lane of the queue, and the current reply barriers wait for it.
 func (ft *Table) openBacklog(inst *process.Instance) {
 	if f := ft.change(inst); f.backlogIndex(inst.Key) < 0 {
 		f.Backlogs = append(f.Backlogs, &record.OpenBacklog{Instance: inst.Key, Barriers: ft.Causal.Barriers})
@@ -107,7 +107,7 @@ func (ft *Table) firstOfBacklogs(f *callTree) (first queued) {
 	return first
 }
 
-// leaveBacklog deletes the row of an input, and returns the holds that wait for it.
+// leaveBacklog deletes the row of an input, and returns the reply barriers that wait for it.
 func (ft *Table) leaveBacklog(f *callTree, q queued) (barriers []uint64) {
 	ft.Rows.Delete(q.key)
 	ft.resizeBacklog(q.Input, -q.SizeVT())

@@ -53,7 +53,7 @@ func bindingKey(table byte, b *record.Binding) rows.Key {
 }
 
 // resolve returns the key that a binding names, which is zero if that is not deployed. If the shard does
-// not know yet, it wakes the family once it does.
+// not know yet, it wakes the call tree once it does.
 func (bt *Bindings) resolve(callTree uint64, b *record.Binding) (key uint64, known bool) {
 	if row := rows.Load[record.Resolution](bt.Rows, bindingKey(rows.TableBinding, b)); row != nil && row.Version >= bt.Meta.BindingsVersion {
 		return row.Key, true
@@ -63,7 +63,7 @@ func (bt *Bindings) resolve(callTree uint64, b *record.Binding) (key uint64, kno
 	return 0, false
 }
 
-// Apply stores a resolution, and wakes some of the families that wait for it. The leader logs it again for the rest.
+// Apply stores a resolution, and wakes some of the call trees that wait for it. The leader logs it again for the rest.
 func (bt *Bindings) Apply(r *record.Resolution) {
 	if r.Model != nil {
 		bt.Models.Install(r.Model)

@@ -19,16 +19,18 @@ import (
 // The problem: the work that one input leads to can take several commits, pass through several instances, and open waits
 // that other shards owe a message. An input that came in between would make the outcome depend on the load.
 //
-// The invariant: a family takes one input at a time, in order of time, and only at rest. A family is an instance and the
-// children in its slot. It is at rest when its run has ended, and the other shards have answered for its new waits.
+// The invariant: a call tree takes one input at a time, in order of time, and only at rest. A call tree is an instance
+// and the children in its slot. With the children that are spread to other slots, it is called a call hierarchy. A call
+// tree is at rest when its run has ended, and the other shards have answered for its new waits.
 //
 // The steps:
 //
-//  1. Every input goes through submit. A family at rest has no row, and takes the input at once.
+//  1. Every input goes through submit. A call tree at rest has no row, and takes the input at once.
 //  2. Otherwise the input joins the queue (queue.go).
 //  3. What the input's step leaves undone is the rest of its run (run.go).
 //  4. A new wait is unconfirmed until it is known to have missed nothing (unconfirmed_waits.go).
-//  5. A command that changes a family advances it for a while. If more is left, a row in the table of timers wakes it.
+//  5. A command that changes a call tree advances it for a while. If more is left, a row in the table of timers wakes
+//     it.
 type Table struct {
 	*state.State
 	Instances *instances.Table
@@ -38,7 +40,7 @@ type Table struct {
 	Alarms    Alarms
 	Timers    Timers
 
-	// loaded has the families that the running command has used. They are written when it ends.
+	// loaded has the call trees that the running command has used. They are written when it ends.
 	loaded reuse.Table[callTree]
 	// atRest is the last that it has found without a row.
 	atRest uint64
@@ -63,19 +65,19 @@ type Taker interface {
 	TakeQueued(*record.Input)
 	// ThawWaits is told of an instance that an earlier version has suspended; see thaw.go.
 	ThawWaits(*instances.Instance)
-	// Decline answers an offer that has been taken out of the queue before its turn.
+	// Decline answers a delivery attempt that has been taken out of the queue before its turn.
 	Decline(*record.Input)
 	// IsVoid reports whether the turn of a batch operation would change nothing if it were taken now.
 	IsVoid(*record.Input) bool
 }
 
-// Alarms keeps the rows that wake families, in the table of timers.
+// Alarms keeps the rows that wake call trees, in the table of timers.
 type Alarms interface {
 	// SetAlarm replaces the row with some key, if any, and returns the key of the new one, if any.
 	SetAlarm(old []byte, a Alarm) []byte
 }
 
-// An Alarm says when a family is to have its next turn. The zero value says never.
+// An Alarm says when a call tree is to have its next turn. The zero value says never.
 type Alarm struct {
 	CallTree, Definition uint64
 	At                   int64
@@ -83,7 +85,7 @@ type Alarm struct {
 	Urgent, KeepsPosition bool
 }
 
-// A family is the decoded row of one.
+// A call tree is the decoded row of one.
 type callTree struct {
 	record.CallTree
 	key uint64
@@ -91,7 +93,8 @@ type callTree struct {
 	tasks []queued
 
 	stored, changed, due bool
-	// yields says that the family is to do nothing more in this command, and behind that it has stopped with work left.
+	// yields says that the call tree is to do nothing more in this command, and behind that it has stopped with work
+	// left.
 	yields, behind bool
 	// retryAt is when something that it waits for is given up, or zero.
 	retryAt int64
@@ -125,13 +128,13 @@ func (ft *Table) Admits(i *instances.Instance, in *record.Input) bool {
 	return isSure && len(timers) == 0
 }
 
-// HasPreempting reports whether the queue of an instance's family has a timer, a cancellation or a termination.
+// HasPreempting reports whether the queue of an instance's call tree has a timer, a cancellation or a termination.
 func (ft *Table) HasPreempting(inst *process.Instance) bool {
 	f := ft.peek(inst.CallTree())
 	return f != nil && f.Preempting > 0
 }
 
-// IsAtWork reports whether an instance's family is in the middle of a run, or of its upgrade.
+// IsAtWork reports whether an instance's call tree is in the middle of a run, or of its upgrade.
 func (ft *Table) IsAtWork(inst *process.Instance) bool {
 	f := ft.peek(inst.CallTree())
 	return f != nil && (f.Run != nil || len(f.Upgrading) > 0)
@@ -143,7 +146,8 @@ func (ft *Table) IsBlocked(i *instances.Instance, in *record.Input) bool {
 	return f != nil && ft.blocker(f, in) != nil
 }
 
-// Submit has an instance take an input under the present cause, now or in its turn. The result is that of a request.
+// Submit has an instance take an input under the current causal context, now or in its turn. The result is that of a
+// request.
 func (ft *Table) Submit(i *instances.Instance, in *record.Input) (_ state.Result, isQueued bool) {
 	if ft.Admits(i, in) {
 		return ft.Taker.Take(i, in), false
@@ -152,7 +156,7 @@ func (ft *Table) Submit(i *instances.Instance, in *record.Input) (_ state.Result
 	return state.Result{}, true
 }
 
-// wake lets a family go on in this command, if it has a row.
+// wake lets a call tree go on in this command, if it has a row.
 func (ft *Table) wake(key uint64) {
 	if f := ft.peek(key); f != nil {
 		ft.touch(f)
@@ -161,7 +165,7 @@ func (ft *Table) wake(key uint64) {
 
 func CallTreeKey(key uint64) rows.Key { return rows.In(rows.TableCallTree).Key(key) }
 
-// peek returns a family for reading, or nil if it is at rest with nothing to remember.
+// peek returns a call tree for reading, or nil if it is at rest with nothing to remember.
 func (ft *Table) peek(key uint64) *callTree {
 	if f := ft.loaded.Get(key); f != nil {
 		return f
@@ -187,7 +191,7 @@ func (ft *Table) add(key uint64) *callTree {
 	return f
 }
 
-// change returns an instance's family for a change.
+// change returns an instance's call tree for a change.
 func (ft *Table) change(inst *process.Instance) *callTree {
 	f := ft.peek(inst.CallTree())
 	if f == nil {
@@ -206,13 +210,13 @@ func (ft *Table) touch(f *callTree) {
 	}
 }
 
-// Yield leaves the work of an instance's family to a later command.
+// Yield leaves the work of an instance's call tree to a later command.
 func (ft *Table) Yield(inst *process.Instance) { ft.change(inst).yields = true }
 
 // HasDue reports whether AdvanceDue has anything to do.
 func (ft *Table) HasDue() bool { return len(ft.due) > 0 }
 
-// AdvanceDue gives each family that has changed a short turn, while the slice that began at some work lasts.
+// AdvanceDue gives each call tree that has changed a short turn, while the slice that began at some work lasts.
 func (ft *Table) AdvanceDue(since int) {
 	for next := 0; next < len(ft.due); next++ {
 		f := ft.due[next]
@@ -227,7 +231,8 @@ func (ft *Table) AdvanceDue(since int) {
 	ft.due = ft.due[:0]
 }
 
-// advance lets a family go on until it has to wait, or has done some amount of work. It releases the cache of instances.
+// advance lets a call tree go on until it has to wait, or has done some amount of work. It releases the cache of
+// instances.
 func (ft *Table) advance(f *callTree, work int) {
 	began := ft.Meter.Reading().Work
 	f.behind = false
@@ -262,7 +267,7 @@ func (ft *Table) advance(f *callTree, work int) {
 	f.yields = f.behind
 }
 
-// proceed does a family's next piece of work, and reports false if there is none that it can do now.
+// proceed does a call tree's next piece of work, and reports false if there is none that it can do now.
 func (ft *Table) proceed(f *callTree) bool {
 	if len(f.Upgrading) > 0 {
 		ft.CausedBy(ft.WithoutBarrier(), func() { ft.upgradeNext(f) })
@@ -274,10 +279,11 @@ func (ft *Table) proceed(f *callTree) bool {
 	return f.hasQueue() && ft.serveQueue(f)
 }
 
-// A family with an impatient input gets an urgentTurn. All the work that can be ahead of that input then takes few commits.
+// A call tree with a preempting input gets an urgentTurn. All the work that can be ahead of that input then takes few
+// commits.
 const LongestTurn, urgentTurn = process.BatchWork, 2 * process.BatchWork
 
-// TakeTurn advances the family of a row that is due in the table of timers: its alarm, or a member's pause.
+// TakeTurn advances the call tree of a row that is due in the table of timers: its alarm, or a member's pause.
 func (ft *Table) TakeTurn(key uint64, work int) {
 	f := ft.peek(key)
 	ft.touch(f)
@@ -288,7 +294,7 @@ func (ft *Table) TakeTurn(key uint64, work int) {
 	ft.advance(f, work)
 }
 
-// giveUpAt reports whether a time has come. If not, the family is woken then.
+// giveUpAt reports whether a time has come. If not, the call tree is woken then.
 func (ft *Table) giveUpAt(f *callTree, t int64) bool {
 	if t > ft.Meta.Passed && (f.retryAt == 0 || t < f.retryAt) {
 		f.retryAt = t
@@ -307,7 +313,7 @@ func (ft *Table) nextAlarm(f *callTree) Alarm {
 	return a
 }
 
-// Save ends a command by writing the families that it has changed.
+// Save ends a command by writing the call trees that it has changed.
 func (ft *Table) Save() {
 	for _, f := range ft.loaded.All {
 		if !f.changed {

@@ -13,7 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This file implements process.ConditionSpans, and owns the annex rows of the kind rows.AuxCondition.
+// This file implements process.ConditionSpans, and owns the auxiliary rows of the kind rows.AuxCondition.
 // A span without a known beginning has always held, so that doubt loses no signal.
 
 // maxEndedSpans bounds a row. The oldest two are joined beyond it.
@@ -59,7 +59,7 @@ func (ft *Table) SinceCondition(inst *process.Instance, scope uint64, expression
 	return own
 }
 
-// JudgeLater implements process.Host. It keeps the oldest former value of each variable, and the latest origin.
+// JudgeLater implements process.Host. It keeps the oldest former value of each variable, and the latest token context.
 func (ft *Table) JudgeLater(inst *process.Instance, scope uint64, by process.TokenContext, former []byte) {
 	ft.Running(inst).Unjudged = true
 	key := rows.Aux(inst.CallTree(), rows.AuxUnjudged).Key(inst.Key).Number(scope)

@@ -11,22 +11,22 @@ import (
 //
 // The problem: a signal has one turn at an instance. If that comes before a late timer's, the wait behind the timer never gets it.
 //
-// The invariant: a signal's turn comes after those of the family's timers that were due when it was sent.
+// The invariant: a signal's turn comes after those of the call tree's timers that were due when it was sent.
 //
 // The steps:
 //
-//  1. A family that has such a timer does not admit the signal, which joins its queue.
+//  1. A call tree that has such a timer does not admit the signal, which joins its queue.
 //  2. When the signal is next, the earliest of those timers join the queue ahead of it, and are taken like any others.
 //  3. That is repeated until none is left, since each may set another, as a cycle does.
 //
-// Where the search cannot tell, as before an old family's upgrade, the signal waits until it can.
+// Where the search cannot tell, as before an old call tree's upgrade, the signal waits until it can.
 
 // Timers finds the timers that a signal must not pass.
 type Timers interface {
-	// DueBy returns the first few timers of an instance's family that count from some time or earlier and can fire now, as inputs in their order.
-	// If it is not sure, it may have left out some, and a later call gets further.
+	// DueBy returns the first few timers of an instance's call tree that count from some time or earlier and can fire
+	// now, as inputs in their order. If it is not sure, it may have left out some, and a later call gets further.
 	DueBy(i *instances.Instance, t int64) (due []*record.Input, isSure bool)
-	// QueueDue moves one of those to the family's queue, and reports false if the meter has stopped it.
+	// QueueDue moves one of those to the call tree's queue, and reports false if the meter has stopped it.
 	QueueDue(*record.Input) bool
 	// ListAll lists the timers of a member, which an earlier release has set, so that DueBy finds them.
 	ListAll(*process.Instance)
@@ -35,8 +35,8 @@ type Timers interface {
 // maxTimersAhead bounds the timers that go first, so that a cycle which is far behind cannot hold up a signal's acknowledgement.
 const maxTimersAhead = 16 << 10
 
-// timersBefore returns the first timers that are to go before a signal. causedAt is the effective time of its cause, which
-// is earlier than its sending if a late run has thrown it.
+// timersBefore returns the first timers that are to go before a signal. causedAt is the effective time of its causal
+// context, which is earlier than its sending if a late run has thrown it.
 func (ft *Table) timersBefore(i *instances.Instance, signal *record.Input, causedAt int64) (due []*record.Input, isSure bool) {
 	return ft.Timers.DueBy(i, min(signal.Signal.Signal.SentAt, causedAt, signal.At))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A journal says so, once for each wait, wherever a wait may not get a message or a signal that it is owed. Either an input
-// passes it while its mailbox is silent, or it asks so late that what it was owed is no longer kept.
+// passes it while its correlation buffer is silent, or it asks so late that what it was owed is no longer kept.
 
 // maxNotes bounds the waits at which one input says that a message may have been missed.
 const maxNotes = 256

@@ -16,7 +16,7 @@ import (
 // maxOldSuspension bounds the bytes of a journal that keepOldModifications reads.
 const maxOldSuspension = 64 << 20
 
-// keepOldModifications is called as the thaw of an instance begins. Format 3 kept no early write for a
+// keepOldModifications is called as the thaw of an instance begins. Format 3 kept no out-of-order write for a
 // modification, so they are made from the journal. Each has its variable's present value, which the model may have computed from it.
 func (ft *Table) keepOldModifications(i *instances.Instance) {
 	if i.SuspendedAt() > ft.Meta.ConvertedAt {

@@ -6,24 +6,27 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// When an impatient input passes an unconfirmed wait.
+// A preempting input is a timer, a cancellation or a termination. This file decides when one goes ahead although a wait
+// is unconfirmed, which means that another shard may still owe that wait a message.
 //
-// The problem: a timer must not wait for a shard that is down. But a mailbox that is up may owe any number of
-// acknowledged messages, as after an outage, and a deadline must come after them all.
+// The problem: a timer must not wait for a shard that is down. But a correlation buffer that is up may owe any number
+// of acknowledged messages, as after an outage, and a deadline must come after them all.
 //
-// The invariant: only silence is passed. Both the input and each wait that blocks it have waited for Patience, the wait
-// since its question or its mailbox's last answer. A late wait for a signal is not passed, since no later wait could be given what it has missed.
-// The way out is to suspend the instance and cancel it.
+// The invariant: an input passes a wait only if the wait's shard has stopped answering. The input has been queued for
+// PreemptionTimeout, and each wait that blocks it has had no answer from its correlation buffer for as long. A late
+// wait for a signal is not passed, since no later wait could be given what it has missed. The way out is to suspend the
+// instance and cancel it.
 
 const (
-	// PreemptionTimeout is how long an impatient input waits for a shard that says nothing.
+	// PreemptionTimeout is how long a preempting input waits for a shard that says nothing.
 	PreemptionTimeout = state.Second
-	// maxSilences keeps the silences of one wait after another from adding up. Once a family has waited out so
-	// many for its impatient inputs, a further question gets no time of its own.
+	// maxSilences keeps the silences of one wait after another from adding up. Once a call tree has waited out so
+	// many for its preempting inputs, a further question gets no time of its own.
 	maxSilences = 2
 )
 
-// preemptionDeadline counts the time that an impatient input has spent behind others, so that their waits do not add up.
+// preemptionDeadline counts the time that a preempting input has spent behind others, so that their waits do not add
+// up.
 func (f *callTree) preemptionDeadline(in queued) int64 {
 	return max(in.At-in.Overdue, f.PreemptingSince) + PreemptionTimeout
 }
@@ -36,7 +39,8 @@ func (ft *Table) askedAt(f *callTree, slot uint32) int64 {
 	return ft.Meta.Now
 }
 
-// mayPass reports whether an input is to pass the waits that block it, for the sake of an impatient one. If not, the family is woken when that may have changed.
+// mayPass reports whether an input is to pass the waits that block it, for the sake of a preempting one. If not, the
+// call tree is woken when that may have changed.
 func (ft *Table) mayPass(f *callTree, in *record.Input, preempting queued) bool {
 	var heardAt int64
 	var slot uint32

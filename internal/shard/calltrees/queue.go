@@ -12,11 +12,13 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// A family's queue has several lanes, each in order of time. It takes the earliest of their first inputs, unless an
+// A call tree's queue has several lanes, each in order of time. It takes the earliest of their first inputs, unless an
 // unconfirmed wait blocks that. Three things keep a blocked input from holding up too much:
 //
-//   - An offer passes it if it is waiting for a message, since the offer may be what that message is waiting for.
-//   - An impatient input passes it if it waits for a silent shard (preemption.go), with the acknowledged inputs that came before.
+//   - A delivery attempt passes it if it is waiting for a message, since the attempt may be what that message is
+//     waiting for.
+//   - A preempting input passes it if it waits for a silent shard (preemption.go), with the acknowledged inputs that
+//     came before.
 //   - An input to one item of a multi-instance steps aside until its wait is answered, so the other items go on.
 
 // The lanes of rows.TableInput, with the rest of each key.
@@ -32,8 +34,8 @@ const (
 )
 
 const (
-	// attemptTimeout is how long an offer waits for an older message. Its mailbox makes no other offer meanwhile, and
-	// two families could each wait for the mailbox that the other keeps busy.
+	// attemptTimeout is how long a delivery attempt waits for an older message. Its correlation buffer makes no other
+	// attempt meanwhile, and two call trees could each wait for the correlation buffer that the other keeps busy.
 	attemptTimeout = state.Second / 2
 	// A queue with so many inputs or bytes takes no more requests.
 	MaxQueued, maxQueuedBytes = 1024, 16 << 20
@@ -54,13 +56,14 @@ func (f *callTree) hasQueue() bool {
 	return f.Ordinary+f.Preempting+f.Attempts > 0 || len(f.Backlogs)+len(f.Upgrading) > 0
 }
 
-// HasRoom reports whether an instance's family can queue an input that its sender could also repeat.
+// HasRoom reports whether an instance's call tree can queue an input that its sender could also repeat.
 func (ft *Table) HasRoom(inst *process.Instance) bool {
 	f := ft.peek(inst.CallTree())
 	return f == nil || f.Ordinary+f.Aside < MaxQueued && f.QueuedBytes < maxQueuedBytes
 }
 
-// Queued returns how many inputs, apart from timers and offers, wait for their turn in an instance's family.
+// Queued returns how many inputs, apart from timers and delivery attempts, wait for their turn in an instance's call
+// tree.
 func (ft *Table) Queued(inst *process.Instance) int {
 	if f := ft.peek(inst.CallTree()); f != nil {
 		return int(f.Ordinary)
@@ -68,12 +71,12 @@ func (ft *Table) Queued(inst *process.Instance) int {
 	return 0
 }
 
-// isImpatient reports whether an input is a timer, a cancellation or a termination.
+// IsPreempting reports whether an input is a timer, a cancellation or a termination.
 func IsPreempting(in *record.Input) bool {
 	return in.Timer != 0 || in.Request.GetRequest().GetCancel() != nil || in.Envelope.GetCall().GetCancelled() || in.Batch.GetCancels()
 }
 
-// Enqueue adds an input to the queue under the present cause. One that has been there before keeps its place.
+// Enqueue adds an input to the queue under the current causal context. One that has been there before keeps its place.
 func (ft *Table) Enqueue(inst *process.Instance, in *record.Input) {
 	f := ft.change(inst)
 	if in.Serial == 0 {
@@ -161,7 +164,7 @@ func earlier(a, b queued) queued {
 	return a
 }
 
-// serveQueue is proceed for a family whose run has ended.
+// serveQueue is proceed for a call tree whose run has ended.
 func (ft *Table) serveQueue(f *callTree) bool {
 	preempting := ft.firstOf(f, lanePreempting)
 	urgent := earlier(ft.firstOfBacklogs(f), preempting)
@@ -199,7 +202,7 @@ func (ft *Table) attemptedBefore(attempt, other queued) bool {
 	return ft.storedBefore(owedBy(attempt.Envelope.DeliveryAttempt), attempt.At, other.Input)
 }
 
-// serveAttempt takes the first offer or moves it out of the way, and reports false if it has to wait.
+// serveAttempt takes the first attempt or moves it out of the way, and reports false if it has to wait.
 func (ft *Table) serveAttempt(f *callTree, attempt queued) bool {
 	blocker := ft.blocker(f, attempt.Input)
 	switch {

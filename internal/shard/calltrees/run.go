@@ -14,18 +14,18 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// A run is all the work that one input leads to in a family.
+// A run is all the work that one input leads to in a call tree.
 //
 // The invariant: its steps come in the same order however the commits divide it. A member goes on until its own work has
 // ended. Then the run takes its next task: first the decisions and forms, then the rest of a signal's deliveries, and then the
 // calls, results, throws and terminations between members, in the order in which they arose.
 //
-// A run is bounded by its work, and ends in incidents at that bound. So that an impatient input is taken within 5 s, the
-// runs ahead of it also share one bound, and may not wait for long.
+// A run is bounded by its work, and ends in incidents at that bound. So that a preempting input is taken within 5 s,
+// the runs ahead of it also share one bound, and may not wait for long.
 const (
 	// maxWorkAhead is that shared bound. Beyond it, each run may still do leastRunWork, which is all that most need.
 	maxWorkAhead, leastRunWork = process.MaxRunWork, process.StepWork
-	// maxStall is how long after an impatient input's time a run may still be throttled, or wait for a binding.
+	// maxStall is how long after a preempting input's time a run may still be throttled, or wait for a binding.
 	maxStall = 3 * state.Second
 	// An outage may have taken that time. So the runs must also have stalled for leastStall while the shard was at work.
 	// They look at the time every stallCheck, and a longer gap counts for no more than that.
@@ -43,7 +43,7 @@ func (ft *Table) RunWork(inst *process.Instance) int {
 }
 
 // RenewRunWork is called as a resumption releases a token. Each would have had a run of its own, so many that were
-// held together must not bring one run to its bound. Ahead of an impatient input they share one, like all runs.
+// held together must not bring one run to its bound. Ahead of a preempting input they share one, like all runs.
 func (ft *Table) RenewRunWork(inst *process.Instance) {
 	if f := ft.Running(inst); f.Preempting == 0 {
 		f.Work = 0
@@ -94,7 +94,7 @@ func (ft *Table) isLateForOthers(inst *process.Instance, name string) bool {
 	return f != nil && f.LateFor != 0 && len(ft.Causal.Barriers) > 0 && uint64(state.NameSet(f.LateFor).With(name)) != f.LateFor
 }
 
-// Running returns an instance's family, with a run. If it has none, the present cause begins one.
+// Running returns an instance's call tree, with a run. If it has none, the current causal context begins one.
 func (ft *Table) Running(inst *process.Instance) *callTree {
 	f := ft.change(inst)
 	if f.Run == nil {
@@ -126,7 +126,7 @@ func (ft *Table) beginRunOf(i *instances.Instance) {
 	ft.repeatLookUps(i)
 }
 
-// WakeRunOf wakes the family whose run waits for an instance that can no longer be loaded, if there is one.
+// WakeRunOf wakes the call tree whose run waits for an instance that can no longer be loaded, if there is one.
 func (ft *Table) WakeRunOf(instance uint64) {
 	var found uint64
 	ft.Rows.Scan(rows.In(rows.TableCallTree), rows.In(rows.TableCallTree).End(), func(key, value []byte) bool {
@@ -149,7 +149,7 @@ func (ft *Table) endRunIfDone(f *callTree) {
 	}
 }
 
-// AddTask adds a task to the run of an instance's family. order ranks those that one member's work gives rise to.
+// AddTask adds a task to the run of an instance's call tree. order ranks those that one member's work gives rise to.
 func (ft *Table) AddTask(inst *process.Instance, order uint64, task *record.Input) {
 	f := ft.Running(inst)
 	f.yields = f.yields || ft.Postponing
@@ -188,7 +188,7 @@ func (ft *Table) storeTasks(f *callTree) {
 	f.tasks = nil
 }
 
-// continueRun is proceed for a family with a run.
+// continueRun is proceed for a call tree with a run.
 func (ft *Table) continueRun(f *callTree) (proceeded bool) {
 	ft.CausedBy(state.CausalContextOf(f.Run), func() {
 		switch {
@@ -261,7 +261,7 @@ func (ft *Table) takeTask(f *callTree) bool {
 }
 
 // stopLookUp gives a wait the incident of a run that is too long. If the wait is only in the way of the
-// inputs that are queued, the family resolves that incident itself, behind them.
+// inputs that are queued, the call tree resolves that incident itself, behind them.
 func (ft *Table) stopLookUp(f *callTree, i *instances.Instance, w *process.Wait) {
 	retries := !f.mustStop()
 	step, incident := ft.Runner.StopWait(i.Instance, process.Cause{Time: ft.Meta.Now}, w.ID, retries)
@@ -289,7 +289,7 @@ func (ft *Table) endsStall(f *callTree) bool {
 	return f.mustStop()
 }
 
-// hasStalled reports whether an impatient input can wait no longer for a run that would have to wait itself.
+// hasStalled reports whether a preempting input can wait no longer for a run that would have to wait itself.
 func (ft *Table) hasStalled(f *callTree) bool {
 	if f.Preempting == 0 {
 		return false

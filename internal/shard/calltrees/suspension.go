@@ -5,12 +5,12 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// This file owns the annex rows of the kind rows.AuxSuspension. An instance has one while it is suspended, so that the
-// other members of its family need not load it to know that. Only a frozen one lacks it; see thaw.go.
+// This file owns the auxiliary rows of the kind rows.AuxSuspension. An instance has one while it is suspended, so that
+// the other members of its call tree need not load it to know that. Only a frozen one lacks it; see thaw.go.
 
 func suspensionKey(instance uint64) rows.Key { return rows.Aux(instance, rows.AuxSuspension) }
 
-// IsSuspended reports whether a member of a family is suspended.
+// IsSuspended reports whether a member of a call tree is suspended.
 func (ft *Table) IsSuspended(member uint64) bool { return ft.Rows.Get(suspensionKey(member)) != nil }
 
 // ParentIsSuspended implements process.Host.

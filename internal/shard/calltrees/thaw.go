@@ -18,8 +18,8 @@ import (
 
 // This file is frozen. Up to cluster version 3 a suspended instance took no input, and kept a backlog.
 //
-// The upgrade of its family thaws it. It stays suspended, finishes its run, and takes its backlog in order, each input under
-// its own cause. The variables of its repairs are set again at their places.
+// The upgrade of its call tree thaws it. It stays suspended, finishes its run, and takes its backlog in order, each
+// input under its own causal context. The variables of its repairs are set again at their places.
 
 // isFrozen reports whether an earlier version has suspended an instance, and it has yet to be thawed.
 func (ft *Table) isFrozen(inst *process.Instance) bool {
@@ -55,8 +55,8 @@ func (ft *Table) lacksTimes(i *instances.Instance) bool {
 	return i.Head.Snapshot != 0 && slices.Contains(i.TimesOfArrivals(), 0) && ft.Backlog(i.Key).Run == nil
 }
 
-// causalOfUnfinished returns the cause of the work that a thaw lets go on. Cluster version 1 kept none. That run counts from
-// its pause, and each of its tokens from the event that has moved it.
+// causalOfUnfinished returns the causal context of the work that a thaw lets go on. Cluster version 1 kept none. That
+// run counts from its pause, and each of its tokens from the event that has moved it.
 func (ft *Table) causalOfUnfinished(i *instances.Instance, b *record.Backlog, times []int64) state.CausalContext {
 	if b.Run != nil {
 		return state.CausalContextOf(b.Run)
@@ -80,7 +80,7 @@ func (ft *Table) ContextOfEvent(inst *process.Instance, version uint64) process.
 	return ft.beyondStep(ft.Causal.After(state.CausalContext{From: ft.Instances.TimeOfEvent(inst.Key, version)}, 0))
 }
 
-// isOld reports whether an input came before its family's thaw. It waits for the unconfirmed waits of all items.
+// isOld reports whether an input came before its call tree's thaw. It waits for the unconfirmed waits of all items.
 func (f *callTree) isOld(in *record.Input) bool { return in.At <= f.ResumedAt }
 
 // IsOutOfOrderWrite reports whether an input, which may be nil, is the turn of a repair's write, of its event or of its token.
@@ -88,7 +88,7 @@ func IsOutOfOrderWrite(in *record.Input) bool {
 	return in.GetKeepsComputed() || len(in.GetWrites()) > 0 || in.GetWritten() != nil || in.GetEvent() != nil || in.GetRetries() != nil || in.GetToken() != nil
 }
 
-// writesOf returns nil unless an input is an early write, or a write that cluster version 2 has queued.
+// writesOf returns nil unless an input is an out-of-order write, or a write that cluster version 2 has queued.
 func (ft *Table) writesOf(inst *process.Instance, in *record.Input) []process.Write {
 	if in.Journalled {
 		return ft.Runner.WritesOf(inst, in.Request.GetRequest().GetSetVariables())

@@ -7,10 +7,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This file implements process.Origins, and owns the annex rows of the kinds rows.AuxJoinPoint and rows.AuxTokenContexts.
-// An origin is an encoded cause with only an effective time and a past.
+// This file implements process.TokenContexts, and owns the auxiliary rows of the kinds rows.AuxJoinPoint and
+// rows.AuxTokenContexts. A token context is an encoded causal context with only an effective time and a causal history.
 
-// CausalWith returns the cause of a token that the running step moves.
+// CausalWith returns the causal context of a token that the running step moves.
 func (ft *Table) CausalWith(tokenContext process.TokenContext) state.CausalContext {
 	return after(ft.Causal, []byte(tokenContext))
 }
@@ -27,12 +27,12 @@ func (ft *Table) tokenContextOf(c state.CausalContext) process.TokenContext {
 	return ft.TokenContextAt(c, ft.Moment())
 }
 
-// TokenContextAt returns the origin of a token that a cause has brought somewhere at some moment.
+// TokenContextAt returns the token context of a token that a causal context has brought somewhere at some moment.
 func (ft *Table) TokenContextAt(c state.CausalContext, came state.Moment) process.TokenContext {
 	return process.TokenContext(ft.Encode(state.CausalContext{History: c.History, Arrival: came}.At(c.Since()).Record()))
 }
 
-// beyondStep returns the origin of a token with some cause, which includes that of the running step.
+// beyondStep returns the token context of a token with some causal context, which includes that of the running step.
 func (ft *Table) beyondStep(c state.CausalContext) process.TokenContext {
 	if !c.AddsTo(ft.Causal) {
 		return ""
@@ -49,7 +49,7 @@ func joinPointKey(inst *process.Instance, at process.JoinPoint) rows.Key {
 	return rows.Aux(inst.Key, rows.AuxJoinPoint).Number(at.Scope).Number(uint64(at.Join))
 }
 
-// OpenCondition keeps the origin of a new ConditionWait, if that says more than the time of its opening.
+// OpenCondition keeps the token context of a new ConditionWait, if that says more than the time of its opening.
 func (ft *Table) OpenCondition(inst *process.Instance, w *process.Wait) {
 	if c := ft.Causal; c.From < w.OpenedAt || !c.History.IsEmpty() || ft.ClockMayStand {
 		ft.Rows.Insert(joinPointKey(inst, process.JoinPoint{Scope: w.ID}), []byte(ft.tokenContextOf(c)))
@@ -79,7 +79,8 @@ func (ft *Table) ContextOfStep(inst *process.Instance, own process.TokenContext)
 	return own
 }
 
-// ForToken acts on what a token has done, under its own cause. The rest of the run keeps the cause that it has.
+// ForToken acts on what a token has done, under its own causal context. The rest of the run keeps the causal context
+// that it has.
 func (ft *Table) ForToken(inst *process.Instance, tokenContext process.TokenContext, act func()) {
 	if tokenContext == "" {
 		act()

@@ -16,11 +16,13 @@ import (
 
 // A wait is unconfirmed while another shard may have acknowledged a message or a signal that it has yet to get.
 //
-// The problem: a mailbox cannot know of a wait that it has not heard of, short of asking every shard. But a family always knows
-// which of its waits have had no answer. So it is the later input that waits, at the family, and only if there is a race.
+// The problem: a correlation buffer cannot know of a wait that it has not heard of, short of asking every shard. But a
+// call tree always knows which of its waits have had no answer. So it is the later input that waits, at the call tree,
+// and only if there is a race.
 //
-// The invariant: an input is blocked by a wait that has had no answer, or that is owed a message which was stored before
-// the input came. An offer is blocked only by older messages. All families agree on that order, so they cannot deadlock.
+// The invariant: an input is blocked by a wait that has had no answer, or that is owed a message which was stored
+// before the input came. A delivery attempt is blocked only by older messages. All call trees agree on that order, so
+// they cannot deadlock.
 //
 // Waits and inputs have a path: the items of parallel multi-instances that enclose them. They concern each other only if one
 // path is a prefix of the other. Otherwise a wide instance would take one input for each round trip.
@@ -32,7 +34,7 @@ type unconfirmed struct {
 }
 
 // In a key of rows.TableUnconfirmed, each item of the path follows inItem, and the wait follows endOfPath. A wait that
-// blocks nothing, and has its row only for the sake of a hold, follows barrierOnly instead.
+// blocks nothing, and has its row only for the sake of a reply barrier, follows barrierOnly instead.
 const (
 	endOfPath, inItem, barrierOnly = 0, 1, 2
 
@@ -54,10 +56,10 @@ func (ft *Table) waitKey(callTree uint64, path []byte, instance, wait uint64) ro
 	return ft.key
 }
 
-// isOwed reports whether the mailbox has answered. u may be nil.
+// isOwed reports whether the correlation buffer has answered. u may be nil.
 func (u *unconfirmed) isOwed() bool { return u != nil && u.Owed != nil }
 
-// ConsumerHash stands for the place of one process at one mailbox.
+// ConsumerHash stands for the place of one process at one correlation buffer.
 func ConsumerHash(name, correlationKey, processID string) uint64 {
 	return xxhash.Sum64(make(rows.Key, 0, 128).Text(name).Text(correlationKey).Text(processID))
 }
@@ -66,8 +68,8 @@ func isFrom(o *record.DeliveryAttempt, owed *record.Owed) bool {
 	return owed.Consumer == ConsumerHash(o.Name, o.CorrelationKey, o.ProcessId)
 }
 
-// isOutdatedBy reports whether an offer shows that the earlier message which a wait was owed has gone elsewhere. A consumer
-// makes its offers in order, so any that it has made since its answer shows that. u may be nil.
+// isOutdatedBy reports whether a delivery attempt shows that the earlier message which a wait was owed has gone
+// elsewhere. A consumer makes its attempts in order, so any that it has made since its answer shows that. u may be nil.
 func (u *unconfirmed) isOutdatedBy(o *record.DeliveryAttempt) bool {
 	return u.isOwed() && (u.isAttempted(o) || o.Serial > u.Owed.AttemptSerial && isFrom(o, u.Owed))
 }
@@ -96,8 +98,8 @@ func (u *unconfirmed) sparesOtherItems(in *record.Input) bool {
 	return u.key[pathAt] == inItem && len(in.Path) > 0
 }
 
-// Ask makes a wait unconfirmed and unanswered. If it was unconfirmed already, it keeps its cause, which is returned.
-// slot is the one that is to answer.
+// Ask makes a wait unconfirmed and unanswered. If it was unconfirmed already, it keeps its causal context, which is
+// returned. slot is the one that is to answer.
 func (ft *Table) Ask(inst *process.Instance, path []byte, wait uint64, c state.CausalContext, slot uint32) state.CausalContext {
 	f := ft.change(inst)
 	key := ft.waitKey(f.key, path, inst.Key, wait)
@@ -123,7 +125,7 @@ func (ft *Table) Ask(inst *process.Instance, path []byte, wait uint64, c state.C
 	return c
 }
 
-// A family seldom has more than one unconfirmed wait, and until then it keeps that one's row in its own.
+// A call tree seldom has more than one unconfirmed wait, and until then it keeps that one's row in its own.
 func (f *callTree) isOnlyWait(key rows.Key) bool { return bytes.Equal(f.OnlyWaitKey, key) }
 
 func (f *callTree) dropOnlyWait() {
@@ -144,7 +146,7 @@ func (ft *Table) putWait(f *callTree, key rows.Key, u *record.Unconfirmed) {
 	}
 }
 
-// scanWaits visits the rows of a family's unconfirmed waits in [from, to).
+// scanWaits visits the rows of a call tree's unconfirmed waits in [from, to).
 func (ft *Table) scanWaits(f *callTree, from, to rows.Key, visit func(key, value []byte) bool) {
 	if len(f.OnlyWaitKey) == 0 {
 		ft.Rows.Scan(from, to, visit)
@@ -153,7 +155,7 @@ func (ft *Table) scanWaits(f *callTree, from, to rows.Key, visit func(key, value
 	}
 }
 
-// unconfirmedAt returns a row of a family, or nil.
+// unconfirmedAt returns a row of a call tree, or nil.
 func (ft *Table) unconfirmedAt(f *callTree, key rows.Key) *record.Unconfirmed {
 	switch {
 	case f.isOnlyWait(key):
@@ -167,7 +169,7 @@ func (ft *Table) unconfirmedAt(f *callTree, key rows.Key) *record.Unconfirmed {
 	}
 }
 
-// CausalOfWait returns the cause of an unconfirmed wait, or nil if it is confirmed.
+// CausalOfWait returns the causal context of an unconfirmed wait, or nil if it is confirmed.
 func (ft *Table) CausalOfWait(inst *process.Instance, path []byte, wait uint64) *record.CausalContext {
 	f := ft.peek(inst.CallTree())
 	if f == nil {
@@ -176,8 +178,8 @@ func (ft *Table) CausalOfWait(inst *process.Instance, path []byte, wait uint64) 
 	return ft.unconfirmedAt(f, ft.waitKey(f.key, path, inst.Key, wait)).GetCausal()
 }
 
-// Answer records a mailbox's receipt for a wait. Without one, or if nothing is owed, the wait is no longer unconfirmed.
-// It returns the wait's row, or nil if it had none.
+// Answer records a correlation buffer's ack for a wait. Without one, or if nothing is owed, the wait is no longer
+// unconfirmed. It returns the wait's row, or nil if it had none.
 func (ft *Table) Answer(callTree uint64, path []byte, instance, wait uint64, ack *record.Ack) *record.Unconfirmed {
 	f := ft.peek(callTree)
 	if f == nil {
@@ -215,7 +217,7 @@ func barrierOnlyKey(inst *process.Instance, w *process.Wait) rows.Key {
 	return waitsWithin(nil, inst.CallTree(), nil).Kind(barrierOnly).Key(inst.Key).Number(w.ID)
 }
 
-// AwaitAnswer makes a pending signal wait a part of the present holds. If it blocks, it is unconfirmed too.
+// AwaitAnswer makes a pending signal wait a part of the current reply barriers. If it blocks, it is unconfirmed too.
 func (ft *Table) AwaitAnswer(inst *process.Instance, w *process.Wait, blocks bool) {
 	if len(ft.Causal.Barriers) > 0 {
 		ft.Barriers.Add(ft.Causal.Barriers)
@@ -226,7 +228,7 @@ func (ft *Table) AwaitAnswer(inst *process.Instance, w *process.Wait, blocks boo
 	}
 }
 
-// BarriersOf returns the holds that a pending signal wait is a part of.
+// BarriersOf returns the reply barriers that a pending signal wait is a part of.
 func (ft *Table) BarriersOf(inst *process.Instance, w *process.Wait) []uint64 {
 	return rows.Load[record.CausalContext](ft.Rows, barrierOnlyKey(inst, w)).GetBarriers()
 }

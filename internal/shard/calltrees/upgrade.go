@@ -9,17 +9,18 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// The upgrade of a family that cluster version 3 or an earlier one has stored. This file owns the annex rows of the kind rows.AuxUpgrade.
+// The upgrade of a call tree that cluster version 3 or an earlier one has stored. This file owns the auxiliary rows of
+// the kind rows.AuxUpgrade.
 //
 // The problem: a conversion may not visit every instance, but a member's snapshot may lack data (instances/refold.go), its timers
 // are not listed (timers/call_tree.go), and a suspended one has a backlog (thaw.go). The run of any member can reach the others.
 //
-// The invariant: an old family does nothing else until all its members are up to date. That work is done once, from the top
-// down and in bounded pieces. A sweep begins it, unless an input or the family's own work comes first.
+// The invariant: an old call tree does nothing else until all its members are up to date. That work is done once, from
+// the top down and in bounded pieces. A sweep begins it, unless an input or the call tree's own work comes first.
 
 // The kinds of those rows, with the rest of each key and, after the arrow, the value.
 const (
-	upgradeBegun  = 'b' // → a mark on the instance at the family's top
+	upgradeBegun  = 'b' // → a mark on the instance at the call tree's top
 	upgradeCursor = 'c' // → the key of the next input of a backlog
 	upgradeWrite  = 'w' // scope, variable → a hash of its value at the thaw, the key of the input that writes it last
 )
@@ -40,7 +41,8 @@ func (ft *Table) awaitsUpgrade(callTree uint64) bool {
 
 func (ft *Table) hasBegun(top uint64) bool { return ft.Rows.Get(upgradeKey(top, upgradeBegun)) != nil }
 
-// topOf returns the first instance of a member's family. If that has been erased or set aside, it returns the highest that is left above the member.
+// topOf returns the first instance of a member's call tree. If that has been erased or set aside, it returns the
+// highest that is left above the member.
 func (ft *Table) topOf(i *instances.Instance) uint64 {
 	if ft.Instances.Get(i.CallTree()) != nil {
 		return i.CallTree()
@@ -54,7 +56,7 @@ func (ft *Table) topOf(i *instances.Instance) uint64 {
 	}
 }
 
-// UpgradeIfOld begins the upgrade of an instance's family, if that needs one, and reports whether one is under way.
+// UpgradeIfOld begins the upgrade of an instance's call tree, if that needs one, and reports whether one is under way.
 func (ft *Table) UpgradeIfOld(i *instances.Instance) (isUpgrading bool) {
 	switch {
 	case i.State != api.State_ACTIVE:
@@ -70,7 +72,7 @@ func (ft *Table) UpgradeIfOld(i *instances.Instance) (isUpgrading bool) {
 	return f != nil && len(f.Upgrading) > 0
 }
 
-// upgradeCallTreeIfOld is UpgradeIfOld for a family that was at work when its shard was converted.
+// upgradeCallTreeIfOld is UpgradeIfOld for a call tree that was at work when its shard was converted.
 func (ft *Table) upgradeCallTreeIfOld(f *callTree) {
 	if len(f.Upgrading) == 0 && (f.Run != nil || f.hasQueue()) && ft.awaitsUpgrade(f.key) {
 		if i := ft.Instances.Get(f.key); i != nil {

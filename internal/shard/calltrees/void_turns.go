@@ -1,7 +1,8 @@
 package calltrees
 
-// dismissVoidTurns takes the turns of batch cancellations that would cancel nothing out of the queue. As impatient inputs,
-// they would stop the runs ahead of them and pass unconfirmed waits. One behind another impatient input does no further harm.
+// dismissVoidTurns removes queued batch cancellations that would cancel nothing. A cancellation is a preempting input,
+// so even one without effect would stop the runs ahead of it and pass unconfirmed waits. Only those at the head of the
+// lane are removed, since one behind another preempting input does no further harm.
 func (ft *Table) dismissVoidTurns(f *callTree) {
 	for {
 		q := ft.firstOf(f, lanePreempting)

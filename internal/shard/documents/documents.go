@@ -25,7 +25,8 @@ import (
 //
 //  1. RESERVE names the object before it is written. A sweep discards it if nothing follows. The name has a new serial
 //     each time, so a late copy of this step cannot bring back an object that has been discarded.
-//  2. ATTACH notes it in the annex of the document's instance, if there is one. The erasure of that sends a DocumentErasure.
+//  2. ATTACH notes it in the auxiliary rows of the document's instance, if there is one. The erasure of that sends a
+//     DocumentErasure.
 //  3. COMMIT makes the object the document's, or else discards it. A deletion, the expiry and an erasure discard it too.
 //  4. The leader's node removes the discarded objects from the store, and then has the shard forget them.
 type Table struct {
@@ -201,7 +202,8 @@ func (t *Table) fileAck(cmd *record.Command, key rows.Key) {
 	t.Sweeps.At(t.Meta.Now+t.IdLife(), state.SweepDocumentAck, ack)
 }
 
-// ErasureFor returns the envelope that passes on an erasure, or nil if a row of the instance's annex is about no document.
+// ErasureFor returns the envelope that passes on an erasure, or nil if an auxiliary row of the instance is about no
+// document.
 func ErasureFor(instance uint64, auxRow rows.Key) *record.Envelope {
 	if auxRow[rows.KindOfAuxAt] != rows.AuxDocument {
 		return nil

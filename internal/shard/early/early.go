@@ -23,14 +23,14 @@ const (
 	tableMeta        = 1
 	tableModel       = 2
 	tableStart       = 3
-	tableMailbox     = 4
+	tableBuffer      = 4
 	tablePastSignals = 6
 	tableMessage     = 11
 	tableInstance    = 12
 	tableLastTaken   = 13
 	tableCall        = 30
 
-	tableAnnex              = store.Ordered | 3
+	tableAux                = store.Ordered | 3
 	tableBuffered           = store.Ordered | 4
 	tableSignalSubscription = store.Ordered | 8
 	tableTimer              = store.Ordered | 9

@@ -20,7 +20,7 @@ func newStore(t *testing.T) *store.Store {
 	return stored
 }
 
-func TestAnOfferOfTheOldestBuildGetsItsPosition(t *testing.T) {
+func TestADeliveryAttemptOfTheOldestBuildGetsItsPosition(t *testing.T) {
 	stored := newStore(t)
 	offer := rows.In(tableOutbox).Slot(1).Kind('o')
 	stored.Put(rows.In(tableMeta), message(nil).withNumber(10, 1))
@@ -46,11 +46,11 @@ func TestAnEarlierStartThatHasOutlivedTheLatestTakesItsPlace(t *testing.T) {
 }
 
 // A shard without models may be from the first release, so rewriting its rows a second time must change nothing.
-func TestMailboxesAreRewrittenOnlyIfTheyNeedIt(t *testing.T) {
+func TestBuffersAreRewrittenOnlyIfTheyNeedIt(t *testing.T) {
 	stored := newStore(t)
-	box := rows.In(tableMailbox).Slot(1).Text("paid").Text("42")
+	box := rows.In(tableBuffer).Slot(1).Text("paid").Text("42")
 	old := message(encode(&record.CorrelationBuffer{Last: 2, LongestLife: 9, Newest: &record.BufferedMessage{Position: 2}}))
-	stored.Put(box, old.withNumber(mailboxHasBarrier, 1))
+	stored.Put(box, old.withNumber(bufferHasBarrier, 1))
 	stored.Put(box.Under(tableBuffered).Number(1), encode(&record.BufferedMessage{Position: 1}))
 	stored.Put(box.Under(tableLastTaken).Text("order").Key(5), rows.NumberValue(1))
 	var digests []uint64
@@ -61,7 +61,7 @@ func TestMailboxesAreRewrittenOnlyIfTheyNeedIt(t *testing.T) {
 		digests = append(digests, digest)
 	}
 	require.Equal(t, digests[0], digests[1])
-	require.Zero(t, message(stored.Get(box)).number(mailboxHasBarrier))
+	require.Zero(t, message(stored.Get(box)).number(bufferHasBarrier))
 	newest := rows.Parse[record.CorrelationBuffer](stored.Get(box)).Newest
 	require.EqualValues(t, 2, newest.Position)
 	require.EqualValues(t, 9, newest.SegmentLife)

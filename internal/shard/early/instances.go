@@ -21,15 +21,15 @@ type activeInstance struct {
 	processHash uint32
 }
 
-// rewriteInstances keeps the journals, whose format has not changed, and drops the snapshots and bookmarks that were derived
-// from them. Each instance gets new ones as it goes on.
+// rewriteInstances keeps the journals, whose format has not changed, and drops the snapshots and replay offsets that
+// were derived from them. Each instance gets new ones as it goes on.
 func (r *rewriter) rewriteInstances() {
 	r.each(rows.In(tableInstance), func(key rows.Key, row []byte) {
 		instance := keys.FromAge(key[1:])
 		chunked, tail, err := rows.JournalTail(row)
 		rows.Check(err)
 		var journal []byte
-		chunks := rows.In(tableAnnex).Key(instance).Kind('c')
+		chunks := rows.In(tableAux).Key(instance).Kind('c')
 		if chunked != 0 {
 			r.each(chunks, func(_ rows.Key, chunk []byte) { journal = append(journal, chunk[8:]...) })
 		}
@@ -45,7 +45,7 @@ func (r *rewriter) rewriteInstances() {
 		}
 	})
 	const kindAt = 1 + 8
-	r.each(rows.In(tableAnnex), func(key rows.Key, value []byte) {
+	r.each(rows.In(tableAux), func(key rows.Key, value []byte) {
 		switch kind := key[kindAt]; {
 		case kind == 's', kind == 'p', kind == 'h', kind == 'o': // The last two are counts for replies that nobody awaits any more.
 			r.Delete(key)

@@ -8,8 +8,8 @@ import (
 
 // The numbers of fields, each named after its message.
 const (
-	mailboxNewest, mailboxHasBarrier, mailboxLongestLife = 2, 6, 8
-	// segmentLife is that of a mailbox and of a buffered message alike.
+	bufferNewest, bufferHasBarrier, bufferLongestLife = 2, 6, 8
+	// segmentLife is that of a correlation buffer and of a buffered message alike.
 	segmentLife                                = 110
 	envelopeOffer, offerMessage, offerPosition = 5, 5, 7
 	messagePosition                            = 7
@@ -18,12 +18,12 @@ const (
 )
 
 func (r *rewriter) rewriteMessages() {
-	r.each(rows.In(tableMailbox), func(key rows.Key, value []byte) {
-		box := message(value).withoutNumber(mailboxHasBarrier)
-		if life := box.number(mailboxLongestLife); life != 0 && box.number(segmentLife) == 0 {
+	r.each(rows.In(tableBuffer), func(key rows.Key, value []byte) {
+		box := message(value).withoutNumber(bufferHasBarrier)
+		if life := box.number(bufferLongestLife); life != 0 && box.number(segmentLife) == 0 {
 			box = box.withNumber(segmentLife, life)
-			if box.inner(mailboxNewest) != nil {
-				box = box.withInner(mailboxNewest, message(nil).withNumber(segmentLife, life))
+			if box.inner(bufferNewest) != nil {
+				box = box.withInner(bufferNewest, message(nil).withNumber(segmentLife, life))
 			}
 			r.each(key.Under(tableBuffered), func(key rows.Key, buffered []byte) { r.Put(key, message(buffered).withNumber(segmentLife, life)) })
 		}
@@ -34,7 +34,7 @@ func (r *rewriter) rewriteMessages() {
 	r.rekey(tableLastTaken, func(key rows.Key) rows.Key {
 		const nameAt = 1 + 3
 		if instanceAt := rows.SkipText(key, rows.SkipText(key, rows.SkipText(key, nameAt))); len(key) == instanceAt+8 {
-			return key.Key(0) // Its mailbox has no first message on record.
+			return key.Key(0) // Its correlation buffer has no first message on record.
 		}
 		return key
 	})

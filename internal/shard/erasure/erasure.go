@@ -40,7 +40,8 @@ type Eraser struct {
 
 func erasedKey(instance uint64) rows.Key { return rows.In(rows.TableErased).Key(instance) }
 
-// byBatch begins a row of rows.TableErased that has the key of an operation before its cause. Any other begins with 1.
+// byBatch begins a row of rows.TableErased that has the key of an operation before its causal context. Any other begins
+// with 1.
 const byBatch = 2
 
 func splitErased(row []byte) (batch uint64, causal []byte) {
@@ -72,8 +73,9 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 	return state.Result{Barrier: barrier}
 }
 
-// Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the present cause and
-// the batch operation, which may be zero, until all the chunks are deleted, because those may show further children.
+// Erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in rows.TableErased has the current
+// causal context and the batch operation, which may be zero, until all the chunks are deleted, because those may show
+// further children.
 func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64, actor string) {
 	key := i.Key
 	swept := i.IsChunked()
@@ -114,8 +116,8 @@ func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64, tombstone *r
 	e.Instances.Remove(key, tombstone)
 }
 
-// ClearAuxRows is a sweep that deletes a part of an instance's annex, under the cause of its erasure if there was one.
-// Only one of the kind state.SweepIDs deletes the request ids.
+// ClearAuxRows is a sweep that deletes a part of an instance's auxiliary rows, under the causal context of its erasure
+// if there was one. Only one of the kind state.SweepIDs deletes the request ids.
 func (e *Eraser) ClearAuxRows(kind byte, argument []byte) (deleted int) {
 	instance := rows.Number(argument)
 	found, more := e.Instances.AuxRows(instance, kind == state.SweepIDs)

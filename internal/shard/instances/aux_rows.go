@@ -27,8 +27,9 @@ func (it *Table) NextKey(instance, last uint64) uint64 {
 // PredatesRollback implements process.Host.
 func (it *Table) PredatesRollback(key uint64) bool { return keys.Block(key) <= it.Meta.SkippedBlock }
 
-// AuxRows returns the keys of the first rows in an instance's annex, and reports whether more may be left. Unless all is set,
-// it leaves out the kinds that outlast the journal. Chunks can be large, so it also stops when the meter is exhausted.
+// AuxRows returns the keys of an instance's first auxiliary rows, and reports whether more may be left. Unless all is
+// set, it leaves out the kinds that outlast the journal. Chunks can be large, so it also stops when the meter is
+// exhausted.
 func (it *Table) AuxRows(instance uint64, all bool) (found []rows.Key, more bool) {
 	end := rows.Aux(instance, rows.AuxAlias)
 	if all {
@@ -54,7 +55,7 @@ func (it *Table) DeleteAuxRow(instance uint64, key rows.Key) (children []uint64)
 	return children
 }
 
-// These methods implement process.DeferredPaths in the annex rows of kinds rows.AuxDeferredPath and
+// These methods implement process.DeferredPaths in the auxiliary rows of kinds rows.AuxDeferredPath and
 // rows.AuxPathPlaceholder. The rows of a holder that is terminated stay until the journal is deleted.
 
 func pathPlaceholderKey(inst *process.Instance, scope uint64, element int) rows.Key {

@@ -12,18 +12,19 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// A receipt is what an instance keeps of a request id. This file owns the annex rows of the kind rows.AuxDedupRecord.
+// A dedup record is what an instance keeps of a request id. This file owns the auxiliary rows of the kind
+// rows.AuxDedupRecord.
 //
 // The problem: a caller is judged by the job or the instance that it addresses, and a request id outlasts both.
 //
-// The invariant: a receipt says whose it is. It belongs to its instance's tenant, whichever tenants the request could reach, and
-// does not exist for any other. Within that tenant, its own caller is always told of it.
+// The invariant: a dedup record says whose it is. It belongs to its instance's tenant, whichever tenants the request
+// could reach, and does not exist for any other. Within that tenant, its own caller is always told of it.
 
-// callerBits are the part of a receipt's fingerprint that depends only on its caller, if that has a name. They only choose between two
-// refusals. The first answer needs all the bits, and the others depend on the caller too.
+// callerBits are the part of a dedup record's fingerprint that depends only on its caller, if that has a name. They
+// only choose between two refusals. The first answer needs all the bits, and the others depend on the caller too.
 const callerBits = (1<<20 - 1) << 44
 
-// FingerprintOf returns the fingerprint for the receipt of a request. It is odd.
+// FingerprintOf returns the fingerprint for the dedup record of a request. It is odd.
 func FingerprintOf(cmd *record.Command) uint64 { return withCaller(cmd.Fingerprint, cmd.Scope) }
 
 func withCaller(fingerprint uint64, scope *api.Scope) uint64 {

@@ -11,7 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// DiskGuard stops the instances that are filling a nearly full disk. It owns the annex rows of kind
+// DiskGuard stops the instances that are filling a nearly full disk. It owns the auxiliary rows of kind
 // rows.AuxGrowth.
 //
 // The problem: refusing starts does not keep a disk from filling, because one instance in a loop can
@@ -73,7 +73,7 @@ func (g *DiskGuard) addChunk(instance uint64, model *bpmn.Process, bytes int) {
 	g.Rows.Put(rows.Aux(instance, rows.AuxGrowth), row)
 }
 
-// AddChild counts a child like a chunk of the instance at the top of its family, because no admission holds it back.
+// AddChild counts a child like a chunk of the instance at the top of its call tree, because no admission holds it back.
 func (g *DiskGuard) AddChild(parent *process.Instance, bytes int) {
 	if g.Meta.DiskLow || g.Meta.DiskNearlyFull {
 		g.addChunk(parent.CallTree(), parent.Model, bytes)

@@ -12,7 +12,7 @@ import (
 // pageLimits keep the core of a snapshot to a few KiB for most instances.
 var pageLimits = process.PageLimits{Children: 16, Bytes: 4 << 10}
 
-// pageRows implements process.PageStore with the annex rows of kind rows.AuxPage. They belong to an
+// pageRows implements process.PageStore with the auxiliary rows of kind rows.AuxPage. They belong to an
 // instance's latest snapshot, and are read on demand.
 type pageRows struct {
 	table    *Table

@@ -24,13 +24,13 @@ import (
 //
 //  1. The sweep of a message or a signal leaves a small row with its first answer and its instances.
 //  2. Another sweep sends an InstanceQuery about the first of those. It changes nothing, and so is harmless twice.
-//  3. The receipt says when to ask again, or that the instance is gone. The row is deleted once all are gone.
+//  3. The ack says when to ask again, or that the instance is gone. The row is deleted once all are gone.
 //
 // A signal can reach millions of instances, so its row has ranges that include them: the oldest and the newest on each shard.
 type Table struct {
 	*state.State
 	Outbox *outbox.Outbox
-	// ForgetLastTaken deletes a row that a mailbox has left to an id.
+	// ForgetLastTaken deletes a row that a correlation buffer has left to an id.
 	ForgetLastTaken func(row []byte)
 }
 

@@ -11,12 +11,12 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This file is the instance's side of an offer; delivery_attempt.go has the steps.
+// This file is the instance's side of a delivery attempt; delivery_attempt.go has the steps.
 
 // maxAttemptWork leaves most of a batch to the other commands of the commit.
 const maxAttemptWork = process.BatchWork / 6
 
-// OnDeliveryAttempt makes an offer an input of its instance, at the time that the message was stored.
+// OnDeliveryAttempt makes a delivery attempt an input of its instance, at the time that the message was stored.
 func (mw *Waits) OnDeliveryAttempt(m *record.Envelope) state.Result {
 	i := mw.Instances.Get(m.DeliveryAttempt.Subscription.Instance)
 	if i == nil || m.DeliveryAttempt.Message == 0 || !awaitsAttempt(i.Wait(m.DeliveryAttempt.Subscription.Wait), m.DeliveryAttempt) {
@@ -27,8 +27,8 @@ func (mw *Waits) OnDeliveryAttempt(m *record.Envelope) state.Result {
 	return result
 }
 
-// attemptedWait returns the wait that an offer is for. If that is gone it answers the offer, and if the offer is a
-// repeat it does nothing. It then returns nil. i may be nil.
+// attemptedWait returns the wait that a delivery attempt is for. If that is gone it answers the attempt, and if the
+// attempt is a repeat it does nothing. It then returns nil. i may be nil.
 func (mw *Waits) attemptedWait(i *instances.Instance, o *record.DeliveryAttempt) *messageWait {
 	if i == nil || !awaitsAttempt(i.Wait(o.Subscription.Wait), o) {
 		if i == nil || !mw.isKeptReservation(o) {
@@ -44,7 +44,7 @@ func (mw *Waits) attemptedWait(i *instances.Instance, o *record.DeliveryAttempt)
 	return w
 }
 
-// Decline tells the mailbox that a wait will never take an offer, so that it can make another.
+// Decline tells the correlation buffer that a wait will never take a delivery attempt, so that it can make another.
 func (mw *Waits) Decline(i *instances.Instance, o *record.DeliveryAttempt) {
 	if w := mw.attemptedWait(i, o); w != nil {
 		mw.decline(i, w, o)
@@ -57,7 +57,7 @@ func (mw *Waits) decline(i *instances.Instance, w *messageWait, o *record.Delive
 	mw.ask(w, mw.update(w), mw.Causal)
 }
 
-// Take lets an instance, which may be nil, take what it can of an offer, and answers.
+// Take lets an instance, which may be nil, take what it can of a delivery attempt, and answers.
 func (mw *Waits) Take(i *instances.Instance, m *record.Envelope) state.Result {
 	o := m.DeliveryAttempt
 	w := mw.attemptedWait(i, o)
@@ -86,21 +86,21 @@ func (mw *Waits) Take(i *instances.Instance, m *record.Envelope) state.Result {
 	return state.Result{Ack: &record.Ack{TookThrough: w.TookThrough}}
 }
 
-// An acceptance is an instance taking the messages of one offer.
+// An acceptance is an instance taking the messages of one attempt.
 type acceptance struct {
 	waits    *Waits
 	instance *instances.Instance
 	envelope *record.Envelope
-	// first is the wait that the offer was made to. Its record collects what is taken.
+	// first is the wait that the attempt was made to. Its record collects what is taken.
 	first *messageWait
-	// opened holds the waits at the offer's mailbox that the steps have opened, and that are still
-	// open, oldest first. The mailbox has not been told of them.
+	// opened holds the waits at the attempt's correlation buffer that the steps have opened, and that are still
+	// open, oldest first. The correlation buffer has not been told of them.
 	opened []*messageWait
 	// causedAt is the effective time of the last message taken.
 	causedAt int64
 }
 
-// takeRun takes the offer's messages for as long as each leaves the family at rest, and waiting for the next.
+// takeRun takes the attempt's messages for as long as each leaves the call tree at rest, and waiting for the next.
 func (a *acceptance) takeRun() {
 	mw := a.waits
 	o := a.envelope.DeliveryAttempt
@@ -129,7 +129,7 @@ func (a *acceptance) takeRun() {
 	}
 }
 
-// mayTake reports whether the family would take an offer of the next message at once.
+// mayTake reports whether the call tree would take a delivery attempt of the next message at once.
 func (a *acceptance) mayTake(w *messageWait, next *record.FollowingMessage) bool {
 	if a.first.LeftForSibling && w.Element() != a.first.Element() {
 		return false // An earlier message may be for it.
@@ -137,7 +137,7 @@ func (a *acceptance) mayTake(w *messageWait, next *record.FollowingMessage) bool
 	return a.waits.admitsFollowing(a.instance, w, a.envelope, next)
 }
 
-// admitsFollowing reports whether no queued input comes before a later message of an offer.
+// admitsFollowing reports whether no queued input comes before a later message of a delivery attempt.
 func (mw *Waits) admitsFollowing(i *instances.Instance, w *messageWait, m *record.Envelope, next *record.FollowingMessage) bool {
 	o := m.DeliveryAttempt
 	attempt := &record.DeliveryAttempt{
@@ -157,8 +157,8 @@ func (a *acceptance) take(w *messageWait, msg *record.FollowingMessage, variable
 	a.first.TookThrough = msg.Position
 }
 
-// causalOf returns the cause of the run that a message begins. The publisher of an acknowledged message has gone on, so
-// that run is late. It is a further link for the request that opened the wait, if that is still held.
+// causalOf returns the causal context of the run that a message begins. The publisher of an acknowledged message has
+// gone on, so that run is late. It is a further link for the request that opened the wait, if that is still held.
 func (a *acceptance) causalOf(w *messageWait, msg *record.FollowingMessage) state.CausalContext {
 	stored := state.Moment{At: msg.StoredAt, Serial: msg.StoredSerial}
 	both := state.CausalContext{}.At(stored).After(w.causal, w.OpenedAt)
@@ -189,7 +189,7 @@ func (a *acceptance) causalOf(w *messageWait, msg *record.FollowingMessage) stat
 // nextWait returns the wait that can take the next message, or nil.
 func (a *acceptance) nextWait() *messageWait {
 	if a.instance.Wait(a.first.ID) != nil {
-		return a.first // The mailbox has judged its claim.
+		return a.first // The correlation buffer has judged its claim.
 	}
 	// A wait that has just opened has a claim to all that the last one had, because no time lies between them.
 	if len(a.opened) == 0 {
@@ -198,7 +198,7 @@ func (a *acceptance) nextWait() *messageWait {
 	return a.opened[0]
 }
 
-// answer tells the mailbox what was taken, and of the waits that were kept back.
+// answer tells the correlation buffer what was taken, and of the waits that were kept back.
 func (a *acceptance) answer(wasUnconfirmed bool) {
 	mw := a.waits
 	o := a.envelope.DeliveryAttempt
@@ -211,7 +211,7 @@ func (a *acceptance) answer(wasUnconfirmed bool) {
 			answer.Wait.Successor = opening.Wait.Subscription
 		}
 		if isSuccessor && o.NothingOwed {
-			mw.Outbox.Send(opening) // The mailbox goes on holding publications for this instance, so the wait can miss nothing.
+			mw.Outbox.Send(opening) // The correlation buffer goes on holding publications for this instance, so the wait can miss nothing.
 		} else {
 			mw.ask(next, opening, next.causal)
 		}
@@ -225,7 +225,8 @@ func (a *acceptance) answer(wasUnconfirmed bool) {
 		return
 	}
 	if o.AfterLoss < mw.LatestLoss() {
-		// The mailbox may have dropped the wait since it made the offer, and this answer replaces the wait's announcement.
+		// The correlation buffer may have dropped the wait since it made the attempt, and this answer replaces the
+		// wait's announcement.
 		answer.Before = []*record.SubscriptionUpdate{openingOf(answer.Wait)}
 	}
 	mw.save(w)
@@ -243,13 +244,13 @@ func openingOfSuccessor(answer *record.SubscriptionUpdate) *record.SubscriptionU
 	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: processID, Subscription: answer.Successor}
 }
 
-// concerns reports whether a wait is one of the taking instance, at the offer's mailbox. a may be nil.
+// concerns reports whether a wait is one of the taking instance, at the attempt's correlation buffer. a may be nil.
 func (a *acceptance) concerns(inst *process.Instance, w *process.Wait) bool {
 	return a != nil && inst.Key == a.instance.Key && w.Name == a.first.Name && w.CorrelationKey == a.first.CorrelationKey
 }
 
 // defersOpening reports whether the opening of a wait is kept back, because the wait may yet take a
-// message of the offer. a may be nil.
+// message of the attempt. a may be nil.
 func (a *acceptance) defersOpening(w *messageWait) bool {
 	if !a.concerns(w.inst, w.Wait) {
 		return false
@@ -272,7 +273,7 @@ func (a *acceptance) absorbsClosing(inst *process.Instance, w *process.Wait) boo
 	return w.ID == a.first.ID
 }
 
-// awaitsAttempt reports whether a wait, which may be nil, is the one that an offer was made to.
+// awaitsAttempt reports whether a wait, which may be nil, is the one that a delivery attempt was made to.
 func awaitsAttempt(w *process.Wait, o *record.DeliveryAttempt) bool {
 	return w != nil && w.Kind == process.MessageWait && w.Name == o.Name && w.CorrelationKey == o.CorrelationKey &&
 		w.OpenedAt == o.Subscription.OpenedAt

@@ -27,7 +27,7 @@ func bufferedKey(b *buffer, position uint64) rows.Key {
 
 func messageIDKey(b *buffer, id string) rows.Key { return b.key.Under(rows.TableMessageID).Text(id) }
 
-// newestID returns the id of the newest message, which it fills in if the mailbox's row has left it out.
+// newestID returns the id of the newest message, which it fills in if the correlation buffer's row has left it out.
 func (mb *CorrelationBuffers) newestID(b *buffer) string {
 	if b.Newest.MessageId == "" {
 		b.Newest.MessageId = mb.Message(b.Newest.Message).MessageId
@@ -46,7 +46,7 @@ func (mb *CorrelationBuffers) bufferedWithID(b *buffer, id string) *record.Buffe
 	return rows.Load[record.BufferedMessage](mb.Rows, messageIDKey(b, id))
 }
 
-// addBuffered gives a message the next position. The newest message is part of the mailbox's row, so
+// addBuffered gives a message the next position. The newest message is part of the correlation buffer's row, so
 // the one that it displaces gets rows of its own.
 func (mb *CorrelationBuffers) addBuffered(b *buffer, buffered *record.BufferedMessage) {
 	if older := b.Newest; older != nil {
@@ -86,7 +86,7 @@ func (mb *CorrelationBuffers) removeBuffered(b *buffer, position uint64) {
 		return
 	}
 	if b.OlderCount == 0 {
-		panic(fmt.Sprintf("shard: mailbox %q/%q has no row to remove for position %d of %d", b.name, b.correlationKey, position, b.Last))
+		panic(fmt.Sprintf("shard: correlation buffer %q/%q has no row to remove for position %d of %d", b.name, b.correlationKey, position, b.Last))
 	}
 	mb.Rows.Delete(bufferedKey(b, position))
 	b.OlderCount--
@@ -120,7 +120,7 @@ func (mb *CorrelationBuffers) bufferedAfter(b *buffer, position uint64) (first *
 type Claim struct {
 	// Since is when the claim began. It does not cover a message that had expired by then.
 	Since int64
-	// consumer is that of a wait, and nil for a start. Its messages from Consumer.held_from on
+	// consumer is that of a wait, and nil for a start. Its messages from Consumer.ack_delayed_from on
 	// are not acknowledged yet, and so do not expire.
 	consumer *record.Consumer
 	// Intervals extend the messages. They are those of the wait's instance, or the consumer's if ofProcess is set.
@@ -130,9 +130,9 @@ type Claim struct {
 	instance uint64
 	// serial orders Since within its millisecond, where the clock may stand still.
 	serial uint64
-	// causedBy has the messages in the past of the wait or the start.
+	// causedBy has the messages in the causal history of the wait or the start.
 	causedBy []uint64
-	// unextended has those in the past of the waits that Stays are of.
+	// unextended has those in the causal history of the waits that Intervals are of.
 	unextended []uint64
 	// away, if set, is a gap in the claim. It does not cover a message that came and expired within that.
 	away *record.SubscriptionInterval
@@ -327,10 +327,10 @@ func takenBy(msg *record.Message, processID string) bool {
 	return false
 }
 
-// attempting reports whether a message is on offer, or in line behind one that is.
+// attempting reports whether a message is in flight, or in line behind one that is.
 func (b *buffer) attempting(msg *record.Message) bool { return b.attemptingConsumer(msg) != nil }
 
-// attemptingConsumer returns a consumer for which offering holds, or nil.
+// attemptingConsumer returns a consumer for which attempting holds, or nil.
 func (b *buffer) attemptingConsumer(msg *record.Message) *record.Consumer {
 	for _, consumer := range b.Consumers {
 		if consumer.AttemptTo != nil && (consumer.AttemptPosition <= msg.Position || consumer.LeftBehind && isAckDelayed(consumer, msg.Position)) {

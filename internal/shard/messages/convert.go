@@ -6,9 +6,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// Format 2 had no families. Its unfinished work is adopted when its instance is next used, and this file converts the rest.
+// Format 2 had no call trees. Its unfinished work is adopted when its instance is next used, and this file converts the
+// rest.
 
-// Convert makes the waits whose updates are still in the outbox unconfirmed, and gives offers their times.
+// Convert makes the waits whose updates are still in the outbox unconfirmed, and gives attempts their times.
 func Convert(mb *CorrelationBuffers, mw *Waits) {
 	for _, key := range mw.Rows.FirstKeys(rows.In(rows.TableUnheard), rows.In(rows.TableUnheard).End(), math.MaxInt) {
 		mw.Rows.Delete(key)

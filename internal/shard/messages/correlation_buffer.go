@@ -1,5 +1,5 @@
-// Package messages correlates messages with waits. Mailboxes is the side of the correlation key's shard, and Waits
-// is the side of the instance.
+// Package messages correlates messages with waits. CorrelationBuffers is the side of the correlation key's shard, and
+// Waits is the side of the instance.
 package messages
 
 import (
@@ -19,30 +19,30 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// CorrelationBuffers is the mailbox's side of message correlation, and messageWaits is the instance's side.
+// CorrelationBuffers is the correlation key's side of message correlation, and Waits is the instance's side.
 // It owns rows.TableMessage, rows.TableBuffer, rows.TableMessageID, rows.TableBuffered, rows.TableMessageSubscription, rows.TableLastTaken
 // and rows.TableIntervals.
 //
 // The problem: a message and the wait for it can come in either order, and the waiting instance can
-// be on any shard. They meet in a mailbox. There is one for each name and correlation key, in the
-// slot of that key. A mailbox buffers messages in order of arrival, and has one consumer for each
+// be on any shard. They meet in a correlation buffer. There is one for each name and correlation key, in the
+// slot of that key. A correlation buffer keeps messages in order of arrival, and has one consumer for each
 // process, which queues that process's subscriptions by the time they opened.
 //
 // The invariant: a message reaches at most one instance of each process, and an instance takes the
-// messages of a mailbox in order.
+// messages of a correlation buffer in order.
 //
 // The steps:
 //
-//  1. publish stores the message and adds it to the mailbox's buffer (buffered_messages.go).
+//  1. publish stores the message and adds it to the correlation buffer's buffer (buffered_messages.go).
 //  2. An instance that opens a message wait sends a SubscriptionUpdate, and the consumer queues it.
-//  3. When a consumer has both a message and a subscription, advance sends an offer
+//  3. When a consumer has both a message and a subscription, advance sends a delivery attempt
 //     (delivery_attempt.go).
 //  4. The instance takes the message in its turn, if its wait is still open. Either way it answers with another
-//     SubscriptionUpdate, and the consumer goes on to its next offer.
+//     SubscriptionUpdate, and the consumer goes on to its next attempt.
 //  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
 //     event for it and the instance that it last started has ended.
 //
-// A consumer has one offer in flight at a time, apart from those of pipelining.go. One offer can carry many
+// A consumer has one attempt in flight at a time, apart from those of pipelining.go. One attempt can carry many
 // messages instead. ttl_extension.go keeps the messages alive that are in line for an instance which comes back.
 type CorrelationBuffers struct {
 	*state.State
@@ -64,7 +64,7 @@ type CorrelationBuffers struct {
 	freeingKey bool
 }
 
-// A mailbox is the decoded row of one name and correlation key. Changes to it are lost unless it is
+// A correlation buffer is the decoded row of one name and correlation key. Changes to it are lost unless it is
 // saved.
 type buffer struct {
 	record.CorrelationBuffer
@@ -79,8 +79,8 @@ type buffer struct {
 	consumerRoom [2]*record.Consumer
 }
 
-// Load reads a mailbox, or makes an empty one. The result is valid until the next command. A message
-// without a correlation key has a mailbox of its own, named by its id, unless it was referred; see
+// Load reads a correlation buffer, or makes an empty one. The result is valid until the next command. A message
+// without a correlation key has a correlation buffer of its own, named by its id, unless it was referred; see
 // starts.go.
 func (mb *CorrelationBuffers) Load(slot uint32, name, correlationKey, messageID string) *buffer {
 	b := mb.buffers.Zero(mb.Turn)
@@ -100,7 +100,7 @@ func (mb *CorrelationBuffers) Load(slot uint32, name, correlationKey, messageID 
 	return b
 }
 
-// loadFor loads the mailbox of a stored message.
+// loadFor loads the correlation buffer of a stored message.
 func (mb *CorrelationBuffers) loadFor(key uint64, msg *record.Message) *buffer {
 	if msg.Referred {
 		return mb.Load(keys.Slot(key), msg.Name, "", "")
@@ -108,7 +108,7 @@ func (mb *CorrelationBuffers) loadFor(key uint64, msg *record.Message) *buffer {
 	return mb.Load(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId)
 }
 
-// Save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
+// Save writes a correlation buffer's row, or deletes it if the correlation buffer has nothing left to remember.
 func (mb *CorrelationBuffers) Save(b *buffer) {
 	mb.sendWithheld(b)
 	if b.Newest == nil && b.OlderCount == 0 {
@@ -126,8 +126,8 @@ func (mb *CorrelationBuffers) Save(b *buffer) {
 	}
 }
 
-// encodeBuffer leaves out of a mailbox with one message all that follows from that message. Most mailboxes never get
-// another, and their rows are keyed by hash, so every compaction copies them.
+// encodeBuffer leaves out of a correlation buffer with one message all that follows from that message. Most correlation
+// buffers never get another, and their rows are keyed by hash, so every compaction copies them.
 func (mb *CorrelationBuffers) encodeBuffer(b *buffer) []byte {
 	only := b.Newest
 	if b.Last != 1 || only == nil || only.Message != b.FirstMessage {
@@ -282,7 +282,7 @@ func (mb *CorrelationBuffers) WouldStart(cmd *record.Command, op *api.Publish) b
 	})
 }
 
-// hasReceiver reports whether a mailbox has a subscription, or one of some definitions is free to start.
+// hasReceiver reports whether a correlation buffer has a subscription, or one of some definitions is free to start.
 func (mb *CorrelationBuffers) hasReceiver(b *buffer, starts []uint64) bool {
 	subscribed := func(consumer *record.Consumer) bool { return consumer.First != nil }
 	free := func(definition uint64) bool {
@@ -292,7 +292,7 @@ func (mb *CorrelationBuffers) hasReceiver(b *buffer, starts []uint64) bool {
 }
 
 // publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
-// on offer has been taken is not known until that offer is answered, so the repeat waits for that.
+// in flight has been taken is not known until that attempt is answered, so the repeat waits for that.
 //
 // An attempt that its sender has given up can arrive at any time, and must not bring the message to a later wait. So a
 // renewal names the position at which the message has expired, and moves it. Any other repeat is only told that position.
@@ -322,7 +322,7 @@ func (mb *CorrelationBuffers) publishAgain(cmd *record.Command, b *buffer, known
 	return mb.publicationResult(b, b.Newest)
 }
 
-// awaitAnswer has the publication of a message repeated once a consumer's offer has been answered.
+// awaitAnswer has the publication of a message repeated once a consumer's attempt has been answered.
 func (mb *CorrelationBuffers) awaitAnswer(b *buffer, consumer *record.Consumer, key uint64) state.Result {
 	consumer.AttemptAwaited = true
 	mb.Effects.Changed = append(mb.Effects.Changed, consumer.AttemptMessage)
@@ -370,7 +370,7 @@ func (mb *CorrelationBuffers) moveToEnd(b *buffer, msg *record.Message) {
 	msg.Position = b.Last + 1
 }
 
-// enqueue adds a stored message to the end of its mailbox, and lets each consumer act on it.
+// enqueue adds a stored message to the end of its correlation buffer, and lets each consumer act on it.
 func (mb *CorrelationBuffers) enqueue(b *buffer, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
 	buffered.ExpiresAt = msg.ExpiresAt
 	buffered.TimeToLive = timeToLive
@@ -395,7 +395,7 @@ func (mb *CorrelationBuffers) enqueue(b *buffer, buffered *record.BufferedMessag
 }
 
 // OnSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
-// to an offer. The updates of earlier waits that were sent along with it go first.
+// to a delivery attempt. The updates of earlier waits that were sent along with it go first.
 func (mb *CorrelationBuffers) OnSubscriptionUpdate(m *record.Envelope) state.Result {
 	update := m.Wait
 	b := mb.Load(m.Slot, update.Name, update.CorrelationKey, "")
@@ -419,7 +419,7 @@ func (mb *CorrelationBuffers) OnSubscriptionUpdate(m *record.Envelope) state.Res
 	return state.Result{Ack: mb.ackFor(b, update)}
 }
 
-// applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
+// applyUpdate changes a consumer's attempt, intervals and queue. The consumer must be advanced afterwards.
 func (mb *CorrelationBuffers) applyUpdate(b *buffer, consumer *record.Consumer, update *record.SubscriptionUpdate) {
 	mb.notePassed(b, consumer, update)
 	answersAttempt := mb.endAnsweredAttempt(b, consumer, update)
@@ -458,7 +458,7 @@ func (mb *CorrelationBuffers) placeSubscription(b *buffer, consumer *record.Cons
 	}
 }
 
-// endAttempt records which messages of an offer were taken, if any.
+// endAttempt records which messages of a delivery attempt were taken, if any.
 func (mb *CorrelationBuffers) endAttempt(b *buffer, consumer *record.Consumer, o *record.PipelinedAttempt, answer *record.SubscriptionUpdate) {
 	if answer.Took == o.Message {
 		mb.markTaken(consumer, o.Position, o.Message, answer.Subscription.Instance)
@@ -480,7 +480,7 @@ func (mb *CorrelationBuffers) endAttempt(b *buffer, consumer *record.Consumer, o
 // it lets messages start instances.
 func (mb *CorrelationBuffers) advance(b *buffer, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
-		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
+		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but correlation buffer %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
 	}
 	if consumer.AckDelayedFrom != 0 && consumer.First == nil {
 		mb.releasePublications(b, consumer)
@@ -524,7 +524,7 @@ func (mb *CorrelationBuffers) recordDelivery(processID string, key, instance uin
 	row := rows.In(rows.TableMessage).Key(key)
 	stored := mb.Rows.Get(row)
 	if mb.LatestLoss() != 0 && (stored == nil || takenBy(rows.Parse[record.Message](stored), processID)) {
-		return // The answer is to a run that this shard has lost, or the delivery has been recalled.
+		return // The answer is to a run that this shard has lost, or the delivery has been restored from a journal.
 	}
 	mb.Encoded = append(append(mb.Encoded[:0], stored...), delivery...)
 	mb.Rows.Put(row, mb.Encoded)
@@ -538,7 +538,7 @@ func appendBufferKey(dst rows.Key, slot uint32, name, correlationKey, messageID 
 	return key
 }
 
-// BufferKey returns the key of the mailbox for the messages with a correlation key.
+// BufferKey returns the key of the correlation buffer for the messages with a correlation key.
 func BufferKey(slot uint32, name, correlationKey string) rows.Key {
 	return appendBufferKey(make(rows.Key, 0, 128), slot, name, correlationKey, "")
 }
@@ -546,7 +546,7 @@ func BufferKey(slot uint32, name, correlationKey string) rows.Key {
 // RowKey returns the key of a message's row.
 func RowKey(message uint64) rows.Key { return rows.In(rows.TableMessage).Key(message) }
 
-// BufferRow returns the key of the mailbox that a message was sent to, or nil if the message is gone.
+// BufferRow returns the key of the correlation buffer that a message was sent to, or nil if the message is gone.
 func (mb *CorrelationBuffers) BufferRow(message uint64) rows.Key {
 	msg := mb.Message(message)
 	if msg == nil {

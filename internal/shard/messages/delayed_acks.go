@@ -13,28 +13,28 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This is the mailbox's part of outbox.Holds, and of a family's unconfirmed waits.
+// This is the correlation buffer's part of outbox.ReplyBarriers, and of a call tree's unconfirmed waits.
 //
-// The problem: a message reaches an instance on another shard some time after the mailbox has it, and that
+// The problem: a message reaches an instance on another shard some time after the correlation buffer has it, and that
 // can be any time. A deadline or the sender's next request must not close the wait first.
 //
-// The invariant: a wait that its mailbox has confirmed has no acknowledged message on its way to it.
+// The invariant: a wait that its correlation buffer has confirmed has no acknowledged message on its way to it.
 //
 // The steps:
 //
 //  1. A publication's acknowledgement is delayed for each consumer that has a wait. Those of all later messages
-//     are then delayed too (Consumer.held_from).
+//     are then delayed too (Consumer.ack_delayed_from).
 //  2. That ends when the process has taken the message, or the consumer has no wait any more.
 //     Until then it does not expire for that process: for its sender, it has not been published yet.
-//  3. The offer is a part of the message's hold, so the publication also waits for the taker's run.
-//  4. A mailbox refuses further publications while MaxDelayedAcks of them wait for one consumer.
+//  3. The attempt is a part of the message's reply barrier, so the publication also waits for the taker's run.
+//  4. A correlation buffer refuses further publications while MaxDelayedAcks of them wait for one consumer.
 //
-// That leaves the messages that were acknowledged before the mailbox heard of the wait:
+// That leaves the messages that were acknowledged before the correlation buffer heard of the wait:
 //
-//  5. The receipt for the wait's update names the oldest of those that it may take. The update is sent again until
+//  5. The ack for the wait's update names the oldest of those that it may take. The update is sent again until
 //     there is none, and the wait is unconfirmed for that long.
 
-// MaxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
+// MaxDelayedAcks is a few attempts' worth, so that only a consumer which is falling behind reaches it.
 const MaxDelayedAcks = 4 * (MaxFollowing + 1)
 
 // publicationResult returns the reply to a publication.
@@ -76,7 +76,7 @@ func isUnacknowledged(consumer *record.Consumer, position uint64) bool {
 	return isAckDelayed(consumer, position) && position > consumer.HandedThrough
 }
 
-// hasTaken reports whether the receipt of a consumer's offer says that the message at a position was taken.
+// hasTaken reports whether the ack of a consumer's attempt says that the message at a position was taken.
 func hasTaken(consumer *record.Consumer, position uint64, confirmations []*record.Confirmation) bool {
 	return slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
 		return c.Ack.GetTookThrough() >= position && hasAttempt(consumer, func(o *record.PipelinedAttempt) bool {
@@ -87,7 +87,7 @@ func hasTaken(consumer *record.Consumer, position uint64, confirmations []*recor
 }
 
 // mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
-// been acknowledged. An offer of an unacknowledged message proves that no acknowledged one is left
+// been acknowledged. A delivery attempt of an unacknowledged message proves that no acknowledged one is left
 // before it, unless an older subscription, with a claim to older messages, has arrived since, or
 // a skipped message has been revived.
 func mayOweAcknowledged(consumer *record.Consumer) bool {
@@ -152,7 +152,7 @@ func (mb *CorrelationBuffers) Owes(m *record.Envelope) bool {
 	return mb.ackFor(mb.Load(m.Slot, m.Wait.Name, m.Wait.CorrelationKey, ""), m.Wait) != nil
 }
 
-// Status describes a message for a client. Only a delivery is final: a mailbox cannot know that no wait has
+// Status describes a message for a client. Only a delivery is final: a correlation buffer cannot know that no wait has
 // opened in time, short of asking every shard.
 func (mb *CorrelationBuffers) Status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
 	status := &api.MessageStatus{
@@ -172,14 +172,15 @@ func (mb *CorrelationBuffers) Status(key uint64, msg *record.Message, now int64)
 	return status
 }
 
-// isClaimed reports whether a wait or a start that the mailbox knows of may take a message after its time to live.
+// isClaimed reports whether a wait or a start that the correlation buffer knows of may take a message after its time to
+// live.
 func (mb *CorrelationBuffers) isClaimed(b *buffer, msg *record.Message, now int64) bool {
 	mb.prolongRefusals(b, now)
 	return b.attempting(msg) || b.StartsDue || mb.isReserved(b, msg) || !isPast(msg, mb.expiryOf(b, msg, true), now)
 }
 
-// IsInFlight reports whether an offer of a message has yet to be answered. Its publication may have been acknowledged
-// all the same, so a read of its status should wait for that answer.
+// IsInFlight reports whether a delivery attempt of a message has yet to be answered. Its publication may have been
+// acknowledged all the same, so a read of its status should wait for that answer.
 func (mb *CorrelationBuffers) IsInFlight(key uint64) bool {
 	msg := mb.Message(key)
 	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {

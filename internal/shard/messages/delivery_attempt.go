@@ -13,13 +13,13 @@ import (
 )
 
 // An instance that loops on one correlation key must not pay a round trip between two shards for each
-// message. It must also take the messages in order, which several offers in flight at once could not
-// ensure. So one offer carries a run of messages:
+// message. It must also take the messages in order, which several attempts in flight at once could not
+// ensure. So one attempt carries a run of messages:
 //
-//  1. The mailbox offers its next message to its first subscription. If that wait stays open, or may
-//     be followed at once by another, the offer also carries the next messages, in order.
-//  2. The wait takes the first. For as long as the instance is then waiting at the same mailbox
-//     again, it takes the next, in a step of its own. The mailbox never learns of the waits in
+//  1. The correlation buffer offers its next message to its first subscription. If that wait stays open, or may
+//     be followed at once by another, the attempt also carries the next messages, in order.
+//  2. The wait takes the first. For as long as the instance is then waiting at the same correlation buffer
+//     again, it takes the next, in a step of its own. The correlation buffer never learns of the waits in
 //     between.
 //  3. The answer lists what was taken, which with what was passed over is the beginning of the run, and names the wait
 //     with which the instance has come back. The rest of the run is offered again.
@@ -52,7 +52,7 @@ func (mb *CorrelationBuffers) attempt(b *buffer, consumer *record.Consumer, next
 	}
 }
 
-// inFlightAttempt returns what a consumer's first offer, which must exist, was made of.
+// inFlightAttempt returns what a consumer's first attempt, which must exist, was made of.
 func (mb *CorrelationBuffers) inFlightAttempt(b *buffer, consumer *record.Consumer) match {
 	return match{consumer.AttemptTo, mb.bufferedAfter(b, consumer.AttemptPosition-1), mb.Message(consumer.AttemptMessage)}
 }
@@ -82,7 +82,7 @@ func (mb *CorrelationBuffers) attemptEnvelope(b *buffer, consumer *record.Consum
 	return mb.Envelopes.New(mb.Turn, record.Envelope{Slot: keys.Slot(next.subscription.Instance), Variables: next.message.Variables, DeliveryAttempt: attempt})
 }
 
-// sendAttempt makes an offer a part of the holds of its unacknowledged messages.
+// sendAttempt makes a delivery attempt a part of the reply barriers of its unacknowledged messages.
 func (mb *CorrelationBuffers) sendAttempt(consumer *record.Consumer, m *record.Envelope) {
 	var publications state.CausalContext
 	include := func(message, position uint64) {
@@ -95,14 +95,14 @@ func (mb *CorrelationBuffers) sendAttempt(consumer *record.Consumer, m *record.E
 		include(next.Message, next.Position)
 	}
 	if mb.LatestLoss() != 0 {
-		// This may replace the same offer with a longer run, which the instance may have taken.
+		// This may replace the same attempt with a longer run, which the instance may have taken.
 		replaced := mb.Outbox.Pending(m).GetCausal().GetBarriers()
 		publications.Barriers = slices.Compact(slices.Sorted(slices.Values(append(publications.Barriers, replaced...))))
 	}
 	mb.Outbox.SendFor(publications, m)
 }
 
-// addFollowing adds to an offer the messages after its first. It leaves one for each other
+// addFollowing adds to a delivery attempt the messages after its first. It leaves one for each other
 // subscription in the queue.
 func (mb *CorrelationBuffers) addFollowing(b *buffer, consumer *record.Consumer, m *record.Envelope) {
 	o := m.DeliveryAttempt
@@ -135,20 +135,20 @@ func carries(o *record.DeliveryAttempt, message uint64) bool {
 	return o.Message == message || slices.ContainsFunc(o.Following, func(f *record.FollowingMessage) bool { return f.Message == message })
 }
 
-// Several instances of one process can wait at one mailbox.
+// Several instances of one process can wait at one correlation buffer.
 //
 // The problem: a message can be extended for one of them and have expired for another, which skips it and
-// takes a later one. An outage can even hide the stays of the first until afterwards. The skipped
+// takes a later one. An outage can even hide the intervals of the first until afterwards. The skipped
 // message must still be delivered, but not to the instance that has overtaken it.
 //
 // The steps:
 //
 //  1. A consumer keeps a row for each instance that takes one of several messages, with the
 //     last position taken. The row is deleted together with the message at that position, unless
-//     the mailbox has others, which may be older. It then stays for as long as the instance is kept.
+//     the correlation buffer has others, which may be older. It then stays for as long as the instance is kept.
 //  2. A departure that extends skipped messages moves the cursor back to them (ttl_extension.go).
 //  3. If the first subscription has overtaken the message at the cursor, or has no claim to it, the cursor
-//     stays there. The offer then goes to the first subscription that may take a skipped message. If none may, it
+//     stays there. The attempt then goes to the first subscription that may take a skipped message. If none may, it
 //     is for a later message, so the other instances are not held up.
 //  4. An instance that may take none of the skipped messages does not extend them. They therefore expire,
 //     and free the cursor, once those that could take them stay away.
@@ -163,7 +163,7 @@ type match struct {
 	message      *record.Message
 }
 
-// nextMatch chooses the next offer of a consumer that has a subscription.
+// nextMatch chooses the next attempt of a consumer that has a subscription.
 func (mb *CorrelationBuffers) nextMatch(b *buffer, consumer *record.Consumer) match {
 	first := consumer.First
 	oldest, msg := mb.nextForWait(b, consumer, claimOfProcess(consumer))
@@ -201,7 +201,7 @@ func (mb *CorrelationBuffers) nextMatch(b *buffer, consumer *record.Consumer) ma
 
 // searchQueue looks behind the first subscription for one that may take a skipped message. The first may take none
 // after the position searchedAfter. The search goes on from where it last stopped. If the meter is exhausted, a sweep
-// continues it, for which pending is any message of the mailbox.
+// continues it, for which pending is any message of the correlation buffer.
 func (mb *CorrelationBuffers) searchQueue(b *buffer, consumer *record.Consumer, searchedAfter, pending uint64) match {
 	for {
 		page := mb.unsearched(b, consumer)
@@ -268,7 +268,8 @@ func noteSkipped(consumer *record.Consumer, position uint64) {
 	consumer.SearchFrom = nil
 }
 
-// lastTakenKey includes the first message, because a row can outlast its mailbox, and the positions of the next begin again.
+// lastTakenKey includes the first message, because a row can outlast its correlation buffer, and the positions of the
+// next begin again.
 func lastTakenKey(b *buffer, consumer *record.Consumer, instance uint64) rows.Key {
 	return b.key.Under(rows.TableLastTaken).Text(consumer.ProcessId).Key(instance).Key(b.FirstMessage)
 }
@@ -289,7 +290,7 @@ func (mb *CorrelationBuffers) recordedTaken(b *buffer, consumer *record.Consumer
 	return 0
 }
 
-// noteTaken records that an instance has taken the message at a position. A mailbox's only message overtakes
+// noteTaken records that an instance has taken the message at a position. A correlation buffer's only message overtakes
 // nothing, and its own row says who has had it.
 func (mb *CorrelationBuffers) noteTaken(b *buffer, consumer *record.Consumer, instance, position uint64) {
 	if b.OlderCount > 0 {

@@ -18,7 +18,8 @@ import (
 //
 // The steps, for one batch of a shard's messages at a time, oldest first. No request waits for them.
 //
-//  1. One envelope goes round the takers in the lost slots, and comes back with the takings that their journals lack.
+//  1. One envelope goes round the takers in the lost slots, and comes back with the deliveries that their journals
+//     lack.
 //  2. Once all have answered, those messages join their lines again, in order, and with the expiry that they had.
 //
 // The sweep's cursor has the batch's first row, and in step 2 also its last message.
@@ -77,8 +78,8 @@ func (mb *CorrelationBuffers) sendDeliveryChecks(checks *record.DeliveryRecords)
 	mb.Outbox.Send(&record.Envelope{Slot: keys.Slot(checks.List[0].Delivery.InstanceKey), DeliveryChecks: checks})
 }
 
-// OnDeliveryChecks answers for the first of some takings, and changes nothing. It first lets the shard announce its waits again,
-// so that a message finds its wait and does not start an instance instead.
+// OnDeliveryChecks answers for the first of some deliveries, and changes nothing. It first lets the shard announce its
+// waits again, so that a message finds its wait and does not start an instance instead.
 func (mb *CorrelationBuffers) OnDeliveryChecks(checks *record.DeliveryRecords) state.Result {
 	if rows.Number(checks.Cursor) > mb.LatestLoss() || mb.Meta.Losses.GetUnannounced() != nil {
 		return state.Result{Provisional: true}

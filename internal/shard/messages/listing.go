@@ -10,11 +10,12 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A listing looks at so many of a slot's names, and at so many of the newest positions of each mailbox. It ends once it has maxListed
-// messages, because each is read with its variables.
+// A listing looks at so many of a slot's names, and at so many of the newest positions of each correlation buffer. It
+// ends once it has maxListed messages, because each is read with its variables.
 const maxListedNames, listedPositions, maxListed = 128, 3, 12
 
-// List answers a ListMessages request. Mailboxes are in the order of their names, so it costs one seek for each name in the key's slot.
+// List answers a ListMessages request. Correlation buffers are in the order of their names, so it costs one seek for
+// each name in the key's slot.
 func (mb *CorrelationBuffers) List(op *api.ListMessages, now int64) *api.Messages {
 	slot := keys.SlotOf(mb.Salt, op.CorrelationKey)
 	names := []string{op.Name}

@@ -8,7 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This file is frozen, and owns rows.TablePin. Cluster version 3 pinned the mailboxes that a suspended instance foresaw. Those pins run out.
+// This file is frozen, and owns rows.TablePin. Cluster version 3 pinned the correlation buffers that a suspended
+// instance foresaw. Those pins run out.
 
 // maxPinsRead bounds the work of deleting a message.
 const maxPinsRead = 64
@@ -47,10 +48,10 @@ func (mb *CorrelationBuffers) isPinned(b *buffer, msg *record.Message) (pinned b
 	return pinned
 }
 
-// nameAt is where the name begins in the keys of a mailbox's rows.
+// nameAt is where the name begins in the keys of a correlation buffer's rows.
 const nameAt = 4
 
-// hasPinBefore reports whether the mailbox that a row belongs to is pinned since before some time.
+// hasPinBefore reports whether the correlation buffer that a row belongs to is pinned since before some time.
 func (mb *CorrelationBuffers) hasPinBefore(row rows.Key, t int64) bool {
 	buffer := row[:rows.SkipText(row, rows.SkipText(row, nameAt))]
 	all := buffer.Under(rows.TablePin)

@@ -8,25 +8,27 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// Offers beside a consumer's first.
+// Pipelining: delivery attempts that are in flight together with a consumer's first.
 //
-// The problem: with one offer in flight, the instances that share a correlation key cost a round trip each. But with
+// The problem: with one attempt in flight, the instances that share a correlation key cost a round trip each. But with
 // several, a message whose wait has closed could go on to an instance that has already taken a later one.
 //
-// The invariant: the messages that are on offer together are all unacknowledged. None was sent after another's
+// The invariant: the messages that are in flight together are all unacknowledged. None was sent after another's
 // acknowledgement, so they may be taken in any order. And each is for an instance that waits here only once, so
 // a loop still gets its messages in the order in which they were stored.
 //
 // The steps:
 //
-//  1. While the first offer is of one such message, each of the next goes to the oldest wait that has no offer.
+//  1. While the first attempt is of one such message, each of the next goes to the oldest wait that has no attempt in
+//     flight.
 //  2. When the first is answered, the oldest of the others takes its place.
-//  3. A message that is not taken is left behind. No further offer is made until all are answered, and it then goes first.
+//  3. A message that is not taken is left behind. No further attempt is made until all are answered, and it then goes
+//     first.
 
-// MaxPipelined bounds those offers, which are all in the mailbox's row.
+// MaxPipelined bounds those attempts, which are all in the correlation buffer's row.
 const MaxPipelined = 32
 
-// pipelineAttempts makes the offers that a consumer with an unanswered one can add.
+// pipelineAttempts makes the attempts that a consumer with an unanswered one can add.
 func (mb *CorrelationBuffers) pipelineAttempts(b *buffer, consumer *record.Consumer) {
 	if consumer.AttemptTo == nil {
 		return
@@ -55,7 +57,7 @@ func (mb *CorrelationBuffers) pipelineAttempts(b *buffer, consumer *record.Consu
 	}
 }
 
-// withoutAttempt returns up to some number of the oldest subscriptions behind the first that have no offer.
+// withoutAttempt returns up to some number of the oldest subscriptions behind the first that have no attempt in flight.
 func (mb *CorrelationBuffers) withoutAttempt(b *buffer, consumer *record.Consumer, limit int) (found []*record.Subscription) {
 	var inFlightAttempt [][]byte
 	for _, o := range consumer.Pipelined {
@@ -71,12 +73,12 @@ func (mb *CorrelationBuffers) withoutAttempt(b *buffer, consumer *record.Consume
 	return found
 }
 
-// firstAttempt returns the consumer's first offer, which must exist, in the form of the others.
+// firstAttempt returns the consumer's first attempt, which must exist, in the form of the others.
 func firstAttempt(consumer *record.Consumer) *record.PipelinedAttempt {
 	return &record.PipelinedAttempt{To: consumer.AttemptTo, Message: consumer.AttemptMessage, Position: consumer.AttemptPosition, Serial: consumer.AttemptSerial}
 }
 
-// hasAttempt reports whether any unanswered offer of a consumer meets a condition.
+// hasAttempt reports whether any unanswered attempt of a consumer meets a condition.
 func hasAttempt(consumer *record.Consumer, meets func(*record.PipelinedAttempt) bool) bool {
 	return consumer.AttemptTo != nil && (meets(firstAttempt(consumer)) || slices.ContainsFunc(consumer.Pipelined, meets))
 }
@@ -85,7 +87,7 @@ func answers(update *record.SubscriptionUpdate, o *record.PipelinedAttempt) bool
 	return SameWait(o.To, update.Subscription) && (update.Closed || update.Took == o.Message || update.DeclinedBefore > o.Serial)
 }
 
-// endAnsweredAttempt ends the offer that an update answers, and reports whether there is one.
+// endAnsweredAttempt ends the attempt that an update answers, and reports whether there is one.
 func (mb *CorrelationBuffers) endAnsweredAttempt(b *buffer, consumer *record.Consumer, update *record.SubscriptionUpdate) bool {
 	if consumer.AttemptTo == nil {
 		return false
@@ -103,7 +105,7 @@ func (mb *CorrelationBuffers) endAnsweredAttempt(b *buffer, consumer *record.Con
 	return n >= 0
 }
 
-// replaceFirstAttempt puts the oldest of the other offers, if any, in the place of the first.
+// replaceFirstAttempt puts the oldest of the other attempts, if any, in the place of the first.
 func replaceFirstAttempt(consumer *record.Consumer) {
 	var next *record.PipelinedAttempt
 	if len(consumer.Pipelined) > 0 {

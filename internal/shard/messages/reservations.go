@@ -11,13 +11,14 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// A suspended instance keeps its place at a mailbox that it has left. This file owns the annex rows of the kind rows.AuxReservation.
+// A suspended instance keeps a reservation at a correlation buffer that it has left. This file owns the auxiliary rows
+// of the kind rows.AuxReservation.
 //
 // The problem: a loop takes one message, and then stands at a job that is withheld. Its further messages would expire.
 //
 // The invariant: from leaving a wait until the next one there, or until the resumption, a parked subscription stands for
 // the instance. The resumption closes that like any wait, so the messages in line begin their time to live again.
-// The key is known, and the place stands however long a shard is down.
+// The key is known, and the reservation stands however long a shard is down.
 
 // ofReservation marks the wait of such a subscription.
 const ofReservation = 1 << 62
@@ -72,8 +73,8 @@ func (mw *Waits) sendReservation(reservation *record.SubscriptionUpdate) {
 	mw.Outbox.Send(&record.Envelope{Slot: keys.SlotOf(mw.Salt, reservation.CorrelationKey), Wait: reservation})
 }
 
-// takeReservation is called with each wait that opens. A place from before a migration stays with the former process until then,
-// where it holds the same messages, and whose stays the mailbox carries over.
+// takeReservation is called with each wait that opens. A reservation from before a migration stays with the former
+// process until then, where it holds the same messages, and whose intervals the correlation buffer carries over.
 func (mw *Waits) takeReservation(w *messageWait) {
 	for _, keeper := range mw.keepersOf(w.inst) {
 		for _, processID := range append(w.inst.FormerProcesses(), w.ProcessID()) {
@@ -82,7 +83,7 @@ func (mw *Waits) takeReservation(w *messageWait) {
 	}
 }
 
-// releaseReservation closes a place, if there is one. With a time, that counts as a stay.
+// releaseReservation closes a reservation, if there is one. With a time, that counts as an interval.
 func (mw *Waits) releaseReservation(key rows.Key, leftAt int64) {
 	if reservation := rows.Load[record.SubscriptionUpdate](mw.Rows, key); reservation != nil {
 		mw.Rows.Delete(key)
@@ -102,7 +103,8 @@ func (mw *Waits) ReleaseReservations(inst *process.Instance) (isDone bool) {
 	return len(found) < state.RowsPerItem
 }
 
-// RepairReservations schedules AnnounceReservations for an instance after a loss, since a mailbox may have forgotten them.
+// RepairReservations schedules AnnounceReservations for an instance after a loss, since a correlation buffer may have
+// forgotten them.
 func (mw *Waits) RepairReservations(instance uint64) {
 	if all := rows.Aux(instance, rows.AuxReservation); mw.Rows.Any(all) {
 		mw.Sweeps.Soon(state.SweepLostReservations, all)
@@ -121,8 +123,9 @@ func (mw *Waits) AnnounceReservations(from rows.Key) int {
 	return len(found)
 }
 
-// A place is offered nothing, so its mailbox would never find out that its instance has lost it, or has been erased or set aside.
-// So the mailbox asks, each time that the place has stood for as long again, and at least each day.
+// A place is offered nothing, so its correlation buffer would never find out that its instance has lost it, or has been
+// erased or set aside. So the correlation buffer asks, each time that the place has stood for as long again, and at
+// least each day.
 const firstReview, longestReview = 60 * 60 * state.Second, 24 * 60 * 60 * state.Second
 
 // scheduleReview is told of each subscription that is parked or found to be so.

@@ -27,7 +27,7 @@ func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 		mw.Rows.Put(key, mw.Encode(narrowed))
 	}
 	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
-		mw.Rows.Put(alternativeKey(w.inst.Key, api.MarkOfReceipt(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
+		mw.Rows.Put(alternativeKey(w.inst.Key, api.MarkOfConnector(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// An instance can come back to one mailbox again and again: in a loop, from one wait to the next, after something else
-// has closed its wait, or because an operator moves it. The instances of one tree of calls count as one here, since
-// a loop can call a new child for each message.
+// An instance can come back to one correlation buffer again and again: in a loop, from one wait to the next, after
+// something else has closed its wait, or because an operator moves it. The instances of one call hierarchy count as one
+// here, since a loop can call a new child for each message.
 //
 // The problem: a message that is in line behind others, or is held up between two shards, grows old
 // although its taker keeps coming back for it. Nobody can tell at its publication whether it will be
@@ -28,16 +28,17 @@ import (
 //
 //  1. The closing of a wait says when it closed. That includes a wait which took a message from its instance's inbox
 //     as it opened.
-//  2. The time for which the wait was open is added to the stays of its instance, and to those of the consumer.
+//  2. The interval in which the wait was open is added to those of its instance, and to those of the consumer.
 //     This changes no message, so it costs the same behind any number of them.
-//  3. A message's expiry is worked out from the stays when it is needed. Those of an instance decide what it may
+//  3. A message's expiry is worked out from the intervals when it is needed. Those of an instance decide what it may
 //     take. Those of the consumer decide how long the message is in line for any instance, which
 //     is what the cursor, the status and the sweep go by.
-//  4. The consumer's stays alone would let a stream of instances, which each wait once, pass an extension from one to
-//     the next. So it also keeps their reaches: an instance extends only what was alive at its first stay.
-//  5. A mailbox refuses publications that a loop would not reach in time (ttl_extension.go). The loop may be waiting for
-//     the sender, so each refusal counts as a stay until it may be retried. The sender may back off for longer, so for
-//     a loop that stay goes on until the loop has had its next turn, or until a message that can be the retry is accepted.
+//  4. The consumer's intervals alone would let a stream of instances, which each wait once, pass an extension from one
+//     to the next. So it also keeps their reaches: an instance extends only what was alive at its first interval.
+//  5. A correlation buffer refuses publications that a loop would not reach in time. The loop may be
+//     waiting for the sender, so each refusal counts as an interval until it may be retried. The sender may back off
+//     for longer, so for a loop that interval goes on until the loop has had its next turn, or until a message that can
+//     be the retry is accepted.
 const MaxIntervals = 16
 
 // noteDeparture extends the messages that are in line, if an update says that a wait has closed and
@@ -78,7 +79,7 @@ func dropIntervals(consumer *record.Consumer) {
 	consumer.RefusedAt = 0
 }
 
-// addIntervals records some stays of a subscription's instance, and the messages that have led to them.
+// addIntervals records some intervals of a subscription's instance, and the messages that have led to them.
 func (mb *CorrelationBuffers) addIntervals(b *buffer, consumer *record.Consumer, t *record.Subscription, added []*record.SubscriptionInterval, causedBy []uint64) {
 	own := mb.addInstanceIntervals(b, intervalsKey(b, consumer, t), added, causedBy)
 	for _, interval := range added {
@@ -88,8 +89,9 @@ func (mb *CorrelationBuffers) addIntervals(b *buffer, consumer *record.Consumer,
 	mb.extendSkipped(b, consumer, t, lastDeparture(own))
 }
 
-// extendSkipped moves the cursor back to the skipped messages and extends them, if a wait had a claim to one.
-// leftAt is the last departure of its instance, whose later stays may have arrived first, when nothing yet joined them to the message.
+// extendSkipped moves the cursor back to the skipped messages and extends them, if a wait had a claim to one. leftAt is
+// the last departure of its instance, whose later intervals may have arrived first, when nothing yet joined them to the
+// message.
 func (mb *CorrelationBuffers) extendSkipped(b *buffer, consumer *record.Consumer, t *record.Subscription, leftAt int64) {
 	last := mb.lastTaken(b, consumer, t)
 	if last >= consumer.SkippedThrough {
@@ -107,7 +109,8 @@ func (mb *CorrelationBuffers) extendSkipped(b *buffer, consumer *record.Consumer
 	consumer.SearchFrom = nil
 }
 
-// noteRefusal keeps the lines of a mailbox alive until a refused sender may try again, because their instances may be waiting for it.
+// noteRefusal keeps the lines of a correlation buffer alive until a refused sender may try again, because their
+// instances may be waiting for it.
 func (mb *CorrelationBuffers) noteRefusal(b *buffer) {
 	if !slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return len(consumer.Intervals) > 0 }) {
 		return
@@ -129,7 +132,8 @@ func addRefusal(consumer *record.Consumer, since, until int64) {
 	consumer.Refusals = withInterval(consumer.Refusals, since, until, 0)
 }
 
-// prolongRefusals brings the stays of refusals that have not been retried up to the present. No request is retried after the dedup window.
+// prolongRefusals brings the intervals of refusals that have not been retried up to the present. No request is retried
+// after the dedup window.
 func (mb *CorrelationBuffers) prolongRefusals(b *buffer, now int64) {
 	for _, consumer := range b.Consumers {
 		if since := consumer.RefusedAt; since != 0 {
@@ -152,7 +156,7 @@ func intervalsKey(b *buffer, consumer *record.Consumer, t *record.Subscription) 
 	return b.key.Under(rows.TableIntervals).Text(consumer.ProcessId).Key(cmp.Or(t.TopInstance, t.Instance))
 }
 
-// storedIntervals returns the stays of a subscription's instance that can still extend a message, or nil.
+// storedIntervals returns the intervals of a subscription's instance that can still extend a message, or nil.
 func (mb *CorrelationBuffers) storedIntervals(b *buffer, consumer *record.Consumer, t *record.Subscription) *record.InstanceIntervals {
 	if len(consumer.Intervals) == 0 {
 		return nil // The line has been empty since the last departure.
@@ -172,7 +176,7 @@ func (mb *CorrelationBuffers) instanceIntervals(b *buffer, consumer *record.Cons
 	return intervals, row.GetCausedBy()
 }
 
-// addInstanceIntervals adds some stays to an instance's row, and returns all the stays in it.
+// addInstanceIntervals adds some intervals to an instance's row, and returns all the intervals in it.
 func (mb *CorrelationBuffers) addInstanceIntervals(b *buffer, key rows.Key, added []*record.SubscriptionInterval, causedBy []uint64) []*record.SubscriptionInterval {
 	keptUntil := lastDeparture(added) + b.longestLife() + mb.Meta.Settings.DedupWindow
 	row := rows.Load[record.InstanceIntervals](mb.Rows, key)
@@ -191,7 +195,7 @@ func (mb *CorrelationBuffers) addInstanceIntervals(b *buffer, key rows.Key, adde
 
 func (b *buffer) longestLife() int64 { return max(b.LongestLife, b.Newest.GetTimeToLive()) }
 
-// ForgetIntervals deletes an instance's stays, unless later ones have been added since this sweep was scheduled, or
+// ForgetIntervals deletes an instance's intervals, unless later ones have been added since this sweep was scheduled, or
 // a suspended instance may yet need them.
 func (mb *CorrelationBuffers) ForgetIntervals(key rows.Key) {
 	switch intervals := rows.Load[record.InstanceIntervals](mb.Rows, key); {
@@ -204,7 +208,7 @@ func (mb *CorrelationBuffers) ForgetIntervals(key rows.Key) {
 	}
 }
 
-// lastDeparture returns when the last of some stays ended, or zero if there is none.
+// lastDeparture returns when the last of some intervals ended, or zero if there is none.
 func lastDeparture(intervals []*record.SubscriptionInterval) (last int64) {
 	for _, interval := range intervals {
 		last = max(last, interval.Until)
@@ -212,8 +216,9 @@ func lastDeparture(intervals []*record.SubscriptionInterval) (last int64) {
 	return last
 }
 
-// A stay can end long after its cause, as at a resumption. For a wait that counts from before that end, it ends with that cause, as it would
-// have without the delay. For any later wait it does not, since a loop could go on only from the real end.
+// An interval can end long after its cause, as at a resumption. For a wait that counts from before that end, it ends
+// with that cause, as it would have without the delay. For any later wait it does not, since a loop could go on only
+// from the real end.
 //
 // leastLag leaves out the delays of ordinary work, which the clocks of two shards cannot tell apart.
 const leastLag = 50
@@ -222,7 +227,7 @@ func causalOfEnd(interval *record.SubscriptionInterval) int64 {
 	return max(min(interval.Since, interval.Until), interval.Until-interval.Lag)
 }
 
-// intervalsAsOf returns an instance's stays as they count for one of its waits. It changes them in place.
+// intervalsAsOf returns an instance's intervals as they count for one of its waits. It changes them in place.
 // A wait that a migration has opened again owes its whole claim to them.
 func intervalsAsOf(t *record.Subscription, intervals []*record.SubscriptionInterval) []*record.SubscriptionInterval {
 	for _, interval := range intervals {
@@ -233,7 +238,7 @@ func intervalsAsOf(t *record.Subscription, intervals []*record.SubscriptionInter
 	return intervals
 }
 
-// joined adds a stay to a list, and joins it with those that it touches without their lags.
+// joined adds an interval to a list, and joins it with those that it touches without their lags.
 func joined(intervals []*record.SubscriptionInterval, since, until, lag int64) []*record.SubscriptionInterval {
 	caused := causalOfEnd(&record.SubscriptionInterval{Since: since, Until: until, Lag: lag})
 	intervals = slices.DeleteFunc(intervals, func(other *record.SubscriptionInterval) bool {
@@ -290,7 +295,7 @@ func withReach(reaches []*record.SubscriptionInterval, since, until, spent int64
 	return mergedWithPrevious(reaches, chosen)
 }
 
-// leastTellingAbsence returns the stay before which an absence is best forgotten. That is the oldest absence
+// leastTellingAbsence returns the interval before which an absence is best forgotten. That is the oldest absence
 // which is no longer than a later one, because a message that it lets expire does not outlast the later one either.
 // If each is shorter than the one before, it is the last but one, and a message may live longer than it should.
 func leastTellingAbsence(intervals []*record.SubscriptionInterval) int {
@@ -306,7 +311,7 @@ func leastTellingAbsence(intervals []*record.SubscriptionInterval) int {
 	return chosen
 }
 
-// expiryThrough returns what some stays make of an expiry.
+// expiryThrough returns what some intervals make of an expiry.
 func expiryThrough(intervals []*record.SubscriptionInterval, expiresAt, timeToLive int64) int64 {
 	for _, interval := range intervals {
 		if interval.Since <= expiresAt {
@@ -316,7 +321,8 @@ func expiryThrough(intervals []*record.SubscriptionInterval, expiresAt, timeToLi
 	return expiresAt
 }
 
-// earliestReaching is the inverse of expiryThrough. It returns the earliest expiry that some stays extend up to a moment.
+// earliestReaching is the inverse of expiryThrough. It returns the earliest expiry that some intervals extend up to a
+// moment.
 func earliestReaching(intervals []*record.SubscriptionInterval, moment, timeToLive int64) int64 {
 	for _, interval := range slices.Backward(intervals) {
 		if interval.Until+timeToLive >= moment {

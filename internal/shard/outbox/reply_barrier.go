@@ -17,30 +17,32 @@ import (
 // The problem: a client sends its next request as soon as it has a reply, and that must find what the first has
 // brought about. But a step reaches other shards only by envelopes, which the next request could overtake.
 //
-// The invariant: a hold stands while anything that its own request has set off is unfinished. Nothing but a
-// reply ever waits for a hold, and holds form a tree of causes, so they cannot deadlock.
+// The invariant: a reply barrier stands while anything that its own request has set off is unfinished. Nothing but a
+// reply ever waits for a reply barrier, and barriers form a tree of causes, so they cannot deadlock.
 //
 // The steps:
 //
-//  1. A request or an envelope names a hold, which a repeat names again. It goes with the cause of all that follows.
-//  2. The hold counts its parts: queued inputs, unfinished runs, pending signal waits and unconfirmed envelopes.
-//     They are all in its own slot, so a split never divides them.
-//  3. The receiver of an envelope replies as soon as it has stored it. If its own hold stands then, a Settle takes
-//     the envelope's place in the outbox, and the reply to that waits.
-//  4. The leader keeps a reply until the hold's name appears in Effects.Released and Shard.BarrierIsPending is false.
+//  1. A request or an envelope names a reply barrier, which a repeat names again. It goes with the causal context of
+//     all that follows.
+//  2. The reply barrier counts its parts: queued inputs, unfinished runs, pending signal waits and unconfirmed
+//     envelopes. They are all in its own slot, so a split never divides them.
+//  3. The receiver of an envelope replies as soon as it has stored it. If its own reply barrier stands then, a Settle
+//     takes the envelope's place in the outbox, and the reply to that waits.
+//  4. The leader keeps a reply until the reply barrier's name appears in Effects.Released and Shard.BarrierIsPending is
+//     false.
 //
-// The hold of a message or a signal is named by its key, and also stands while that is being delivered.
+// The reply barrier of a message or a signal is named by its key, and also stands while that is being delivered.
 type ReplyBarriers struct {
 	*state.State
-	// OnFanoutSettled is told when a hold ends that a fan-out waits for.
+	// OnFanoutSettled is told when a reply barrier ends that a fan-out waits for.
 	OnFanoutSettled func(fanout, barrier uint64)
 
-	// loaded has the holds that the running command has yet to write. So a hold
+	// loaded has the reply barriers that the running command has yet to write. So a reply barrier
 	// that ends within its command costs no row.
 	loaded reuse.Table[barrier]
-	// sole is the last hold that Save has stored with one envelope as its only part.
+	// sole is the last reply barrier that Save has stored with one envelope as its only part.
 	sole struct{ name, envelope uint64 }
-	// rowless is a hold that the running commit knows to have no row. Most commands concern only one.
+	// rowless is a reply barrier that the running commit knows to have no row. Most commands concern only one.
 	rowless uint64
 	// stored is what Read has last decoded.
 	stored record.ReplyBarrier
@@ -54,22 +56,23 @@ type barrier struct {
 	envelope uint64
 }
 
-// synthetic is set in the name of a hold that is not a message's or a signal's. No key has this bit.
+// synthetic is set in the name of a reply barrier that is not a message's or a signal's. No key has this bit.
 const synthetic = 1 << 63
 
-// IsOfDelivery reports whether a hold is a message's or a signal's.
+// IsOfDelivery reports whether a reply barrier is a message's or a signal's.
 func IsOfDelivery(name uint64) bool { return name&synthetic == 0 }
 
-// BarrierOfStart names the hold of a request by the key that it has been given.
+// BarrierOfStart names the reply barrier of a request by the key that it has been given.
 func BarrierOfStart(key uint64) uint64 { return synthetic | key }
 
-// BarrierFor names the hold of a request, by what it addresses and its id.
+// BarrierFor names the reply barrier of a request, by what it addresses and its id.
 func BarrierFor(slot uint32, target uint64, id string) uint64 {
 	return barrierNamed(slot, xxhash.Sum64(append(make(rows.Key, 0, 128).Number(target), id...)))
 }
 
-// BarrierOfEnvelope names the hold that an envelope gets from its receiver. An envelope that replaces another gets its own, since
-// it may follow from that one's consequences. Only an offer that is made again shares the hold of the first.
+// BarrierOfEnvelope names the reply barrier that an envelope gets from its receiver. An envelope that replaces another
+// gets its own, since it may follow from that one's consequences. Only a delivery attempt that is made again shares the
+// reply barrier of the first.
 func BarrierOfEnvelope(m *record.Envelope) uint64 {
 	name := AppendKey(make(rows.Key, 0, 128), m)
 	if m.DeliveryAttempt == nil {
@@ -86,7 +89,7 @@ func SlotOfBarrier(name uint64) uint32 { return keys.Slot(name &^ synthetic) }
 
 func barrierKey(name uint64) rows.Key { return rows.In(rows.TableBarrier).Number(name) }
 
-// Begin says that a hold is named by a new key, and so has no row. A commit calls it with zero.
+// Begin says that a reply barrier is named by a new key, and so has no row. A commit calls it with zero.
 func (ht *ReplyBarriers) Begin(name uint64) { ht.rowless = name }
 
 func (ht *ReplyBarriers) row(name uint64) (row []byte) {
@@ -99,7 +102,7 @@ func (ht *ReplyBarriers) row(name uint64) (row []byte) {
 	return row
 }
 
-// Read returns a hold without loading it for a change. The result is valid until the next call.
+// Read returns a reply barrier without loading it for a change. The result is valid until the next call.
 func (ht *ReplyBarriers) Read(name uint64) *record.ReplyBarrier {
 	if h := ht.loaded.Get(name); h != nil {
 		return &h.ReplyBarrier
@@ -109,7 +112,7 @@ func (ht *ReplyBarriers) Read(name uint64) *record.ReplyBarrier {
 	return &ht.stored
 }
 
-// Change returns a hold that is written at the end of the command, unless it has no parts by then.
+// Change returns a reply barrier that is written at the end of the command, unless it has no parts by then.
 func (ht *ReplyBarriers) Change(name uint64) *record.ReplyBarrier {
 	return &ht.change(name).ReplyBarrier
 }
@@ -133,7 +136,8 @@ func (ht *ReplyBarriers) noteEnvelope(names []uint64, serial uint64) {
 	}
 }
 
-// Awaits returns the serial of the one envelope that a hold waits for, if the command that is ending has sent that after some serial. Otherwise it returns zero.
+// Awaits returns the serial of the one envelope that a reply barrier waits for, if the command that is ending has sent
+// that after some serial. Otherwise it returns zero.
 func (ht *ReplyBarriers) Awaits(name, after uint64) uint64 {
 	if ht.sole.name != name || ht.sole.envelope <= after {
 		return 0
@@ -141,7 +145,7 @@ func (ht *ReplyBarriers) Awaits(name, after uint64) uint64 {
 	return ht.sole.envelope
 }
 
-// Add gives each of some holds one more part.
+// Add gives each of some reply barriers one more part.
 func (ht *ReplyBarriers) Add(names []uint64) {
 	for _, name := range names {
 		ht.Change(name).Parts++
@@ -159,7 +163,7 @@ func (ht *ReplyBarriers) Remove(names []uint64) {
 	}
 }
 
-// Counts reports whether a hold has any part, apart from the envelopes that some confirmations have settled.
+// Counts reports whether a reply barrier has any part, apart from the envelopes that some confirmations have settled.
 func (ht *ReplyBarriers) Counts(name uint64, unlogged ...*record.Confirmation) bool {
 	parts := int(ht.Read(name).GetParts())
 	if parts > len(unlogged) {
@@ -173,12 +177,12 @@ func (ht *ReplyBarriers) Counts(name uint64, unlogged ...*record.Confirmation) b
 	return parts > 0
 }
 
-// IsSettled reports whether nothing is left of an envelope with some receipt, which may be nil.
+// IsSettled reports whether nothing is left of an envelope with some ack, which may be nil.
 func IsSettled(r *record.Ack) bool {
 	return r.GetUnsettled() == 0 && r.GetOwed() == nil && r.GetRest() == 0 && r.GetStarted() == 0
 }
 
-// Save writes the holds that have changed, and announces those without parts. That can send envelopes.
+// Save writes the reply barriers that have changed, and announces those without parts. That can send envelopes.
 func (ht *ReplyBarriers) Save() {
 	for next := 0; next < len(ht.loaded.All); next++ {
 		h := ht.loaded.All[next]
@@ -213,7 +217,8 @@ func (ht *ReplyBarriers) end(h *barrier) {
 	}
 }
 
-// JoinFanout has a fan-out wait for a hold that the running command has used, and reports false if there is none or it does already.
+// JoinFanout has a fan-out wait for a reply barrier that the running command has used, and reports false if there is
+// none or it does already.
 func (ht *ReplyBarriers) JoinFanout(name, fanout uint64) bool {
 	h := ht.loaded.Get(name)
 	if h == nil || h.Fanout != 0 {

@@ -10,7 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This file is frozen. It serves what a suspended instance has queued under cluster version 3, and owns the annex rows of the kind rows.AuxRefusedResult.
+// This file is frozen. It serves what a suspended instance has queued under cluster version 3, and owns the auxiliary
+// rows of the kind rows.AuxRefusedResult.
 //
 // The invariant: a job's result that a suspended instance has acknowledged lapses only if its job has gone.
 // What the job refuses in its turn is kept by an incident, whose resolution tries it again.

@@ -17,7 +17,7 @@ func JournalTail(row []byte) (chunked uint64, tail []byte, err error) {
 		row = row[size:]
 	}
 	if len(row) == 0 || int(row[len(row)-1]) >= len(row) {
-		return 0, nil, errors.New("an instance's bookmark is cut short")
+		return 0, nil, errors.New("an instance's replay offset is cut short")
 	}
 	return head[1], row[:len(row)-1-int(row[len(row)-1])], nil
 }

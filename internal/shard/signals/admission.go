@@ -22,17 +22,17 @@ import (
 //
 //  1. A shard that begins a fan-out estimates its cost from the first batch and the number of
 //     subscriptions, and turns that into time by the share that its leader's scheduler gives
-//     to deliveries. Its receipt reports that, and how long the name's fan-outs will take there.
+//     to deliveries. Its ack reports that, and how long the name's fan-outs will take there.
 //     Its FanoutResult reports what the cost really was.
 //  2. The name's shard writes both into the directory. It adds the cost for each signal that it
-//     accepts, so a burst is limited before any receipt for it has come. While the shard is busy, it adds
+//     accepts, so a burst is limited before any ack for it has come. While the shard is busy, it adds
 //     the pace instead, which includes the turns of other names.
 //  3. The time runs out by itself. So a shard that is down gets nothing refused for long, and a
 //     split has no counts to repair.
 //  4. A row that has no cost and has not been used lately says nothing. Its signals are charged a guess
 //     from the number of subscribers (waits.go). Once the guesses reach maxSignalWait, further signals
-//     are put off until a receipt has come. They are not refused, since most names turn out to be cheap.
-//  5. Signals that have had to queue at a family count too, by how long they have waited there.
+//     are put off until an ack has come. They are not refused, since most names turn out to be cheap.
+//  5. Signals that have had to queue at a call tree count too, by how long they have waited there.
 //  6. A signal's variables are copied into every subscriber's journal. That is charged from the same number.
 //
 // Names take turns on each shard, so a name that is not flooded is neither delayed much nor refused.
@@ -48,7 +48,7 @@ const (
 	maxSignalWait, maxSharedWait = 1000 * Millisecond, 2000 * Millisecond
 	// maxDeliveryTime leaves a second for the signal's way. At most maxRivals other names are counted towards it.
 	maxDeliveryTime, maxRivals = 4000 * Millisecond, 64
-	// maxReportedDelay keeps one late receipt from getting a name refused for long.
+	// maxReportedDelay keeps one late ack from getting a name refused for long.
 	maxReportedDelay = 3000 * Millisecond
 	// sharedRefusal is how long all signals are refused after an envelope was maxSharedWait late.
 	sharedRefusal = 250 * Millisecond
@@ -74,7 +74,7 @@ const (
 	// maxSlowdown is how much longer than its estimate a load is believed to take. A small load
 	// that is old is the result of an outage, and no reason to refuse anything.
 	maxSlowdown = 20
-	// longestTurn is likewise the most that an input in a family's queue is believed to take.
+	// longestTurn is likewise the most that an input in a call tree's queue is believed to take.
 	longestTurn = 100 * Millisecond
 	// An estimate counts at most maxCounted subscriptions, and serves for the name's later fan-outs for estimateLife.
 	maxCounted, estimateLife = 64 << 10, 1000 * Millisecond
@@ -136,7 +136,7 @@ func (sf *Fanouts) waitFor(name string) int64 {
 	return own + min(max(others, delay), maxReportedDelay)
 }
 
-// loadOf returns what the receipt for a signal is to say about its name, or nil if that is negligible.
+// loadOf returns what the ack for a signal is to say about its name, or nil if that is negligible.
 func (sf *Fanouts) loadOf(name string) *record.SignalLoad {
 	queue := sf.open().ofName(name)
 	var cost, pace int64
@@ -152,8 +152,8 @@ func (sf *Fanouts) loadOf(name string) *record.SignalLoad {
 	return &record.SignalLoad{Wait: wait, Cost: cost, Pace: pace}
 }
 
-// noteQueueing is told of a signal whose turn has come in a family's queue. The next is expected to wait as long. Only
-// a turn counts, so a family that waits for a shard that is down gets no signal refused meanwhile.
+// noteQueueing is told of a signal whose turn has come in a call tree's queue. The next is expected to wait as long.
+// Only a turn counts, so a call tree that waits for a shard that is down gets no signal refused meanwhile.
 func (sf *Fanouts) noteQueueing(in *record.SignalInput, behind int) {
 	if api.IsThrownSignalID(in.Signal.RequestId) {
 		return // The queue may be waiting for its own throws to be accepted.
@@ -263,7 +263,7 @@ func (sd *Directory) guess(b *record.Broadcast, row *record.InterestUpdate) (cha
 	return true
 }
 
-// noteLoad takes what the receipt for a signal's envelope says about the way to a shard, and about that shard.
+// noteLoad takes what the ack for a signal's envelope says about the way to a shard, and about that shard.
 func (sd *Directory) noteLoad(b *record.Broadcast, slot uint32, ack *record.Ack) {
 	now := sd.Microseconds()
 	wait := ack.GetLoad().GetWait()

@@ -25,7 +25,7 @@ type fanoutList struct {
 	// cost is the sum of Fanout.cost in those queues.
 	cost int64
 
-	// bySerial and bySignal also have the fan-outs that only wait for holds to end.
+	// bySerial and bySignal also have the fan-outs that only wait for reply barriers to end.
 	bySerial map[uint64]*fanout
 	bySignal map[uint64]*fanout
 
@@ -50,7 +50,7 @@ type fanout struct {
 
 func bySerial(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) }
 
-// fanoutBarrierKey is the row which says that a fan-out waits for a hold.
+// fanoutBarrierKey is the row which says that a fan-out waits for a reply barrier.
 func fanoutBarrierKey(serial, barrier uint64) rows.Key {
 	return rows.In(rows.TableFanoutBarrier).Number(serial).Number(barrier)
 }
@@ -169,7 +169,7 @@ func (l *fanoutList) sendToBack(name string, turn uint64, now int64) {
 	}
 }
 
-// forget removes a fan-out that is in no queue and waits for no hold.
+// forget removes a fan-out that is in no queue and waits for no reply barrier.
 func (l *fanoutList) forget(f *fanout) {
 	f.ended = true
 	delete(l.bySerial, f.Serial)

@@ -8,7 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Which signals of a name an instance has had. This file owns the annex rows of kinds rows.AuxSignalMark and rows.AuxSignalGap.
+// Which signals of a name an instance has had. This file owns the auxiliary rows of kinds rows.AuxSignalMark and
+// rows.AuxSignalGap.
 //
 // The problem: an instance must get no signal twice. But a late wait can count from before the last one that it has had,
 // and is then owed those that the instance had no wait for.

@@ -9,20 +9,20 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// MaxLinks ends a hold that follows a chain of consequences, which may have no end.
+// MaxLinks ends a reply barrier that follows a chain of consequences, which may have no end.
 const MaxLinks = 64
 
 // ThrottledLinks ends it sooner where thrown signals are being throttled.
 const ThrottledLinks = 6
 
 // A CausalContext says what has led to the steps that are running: which replies wait for them, and from when their
-// waits count as open. It is a record.Cause that is passed by value.
+// waits count as open. It is a record.CausalContext that is passed by value.
 //
 // The problem: a client goes on as soon as it has its reply, or sees that a timer has fired. What it sends next
 // must not miss a wait only because that was slow to open.
 //
-// The invariant: either a reply is held until the wait is open (see outbox.Holds), or the cause is late. A late
-// cause keeps its time from shard to shard, and its waits collect what they have missed since then.
+// The invariant: either a reply is held until the wait is open (see outbox.ReplyBarriers), or the causal context is
+// late. A late context keeps its time from shard to shard, and its waits collect what they have missed since then.
 type CausalContext struct {
 	Barriers []uint64
 	Links    uint32
@@ -62,14 +62,15 @@ func (c CausalContext) CopyTo(stored *record.CausalContext) {
 // Since returns the effective time as a moment.
 func (c CausalContext) Since() Moment { return Moment{c.From, c.Serial} }
 
-// At returns the cause with another effective time.
+// At returns the causal context with another effective time.
 func (c CausalContext) At(since Moment) CausalContext {
 	c.From = since.At
 	c.Serial = since.Serial
 	return c
 }
 
-// After returns the cause of what needs both an input and something that had its own cause, such as a wait that opened at some time.
+// After returns the causal context of what needs both an input and something that had its own causal context, such as a
+// wait that opened at some time.
 func (c CausalContext) After(other CausalContext, at int64) CausalContext {
 	if c.From <= at+historyMattersFor {
 		c.History = other.History.Join(c.History)
@@ -77,23 +78,23 @@ func (c CausalContext) After(other CausalContext, at int64) CausalContext {
 	return c.At(Later(c.Since(), other.Since()))
 }
 
-// AddsTo reports whether a cause that comes after another has a later time, or more in its past.
+// AddsTo reports whether a causal context that comes after another has a later time, or more in its causal history.
 func (c CausalContext) AddsTo(other CausalContext) bool {
 	return other.Since().Before(c.Since()) || !slices.Equal(c.History.Messages, other.History.Messages) ||
 		slices.ContainsFunc(c.History.Signals, func(s *record.HistorySignal) bool { return !other.History.HasSignal(s.Key) })
 }
 
-// WithBarrier returns the cause of a request that has just arrived, and whose reply waits for a hold.
+// WithBarrier returns the causal context of a request that has just arrived, and whose reply waits for a reply barrier.
 func (s *State) WithBarrier(barrier uint64) CausalContext {
 	return CausalContext{Barriers: []uint64{barrier}, From: s.Meta.Now, Serial: s.Meta.Serial, Arrival: s.Moment()}
 }
 
-// WithoutBarrier returns the cause of something that begins now, and that no reply waits for.
+// WithoutBarrier returns the causal context of something that begins now, and that no reply waits for.
 func (s *State) WithoutBarrier() CausalContext {
 	return CausalContext{From: s.Meta.Now, Serial: s.Meta.Serial, Late: true, Arrival: s.Moment()}
 }
 
-// DueSince returns the present cause, counted from a time at which a timer could have fired.
+// DueSince returns the current causal context, counted from a time at which a timer could have fired.
 func (s *State) DueSince(at int64) CausalContext {
 	if at >= s.Causal.From {
 		return s.Causal
@@ -101,12 +102,12 @@ func (s *State) DueSince(at int64) CausalContext {
 	return s.Causal.At(Moment{At: at})
 }
 
-// Released returns the cause without its holds.
+// Released returns the causal context without its reply barriers.
 func (c CausalContext) Released() CausalContext {
 	return CausalContext{From: c.From, Serial: c.Serial, Late: true, Arrival: c.Arrival, Thrown: c.Thrown, History: c.History}
 }
 
-// Onward returns the cause one link further on.
+// Onward returns the causal context one link further on.
 func (c CausalContext) Onward() CausalContext {
 	if len(c.Barriers) == 0 || c.Links >= MaxLinks {
 		return c.Released()

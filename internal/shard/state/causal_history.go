@@ -11,12 +11,13 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A CausalHistory names the signals, and the messages without a time to live, that have led to a cause. Its lists are never changed in place.
+// A CausalHistory names the signals, and the messages without a time to live, that have led to a causal context. Its
+// lists are never changed in place.
 //
 // The problem: a late wait counts as open from before some of what has caused it. So no time can tell those apart from
 // what it has missed.
 //
-// The invariant: neither a wait nor a start gets anything that is in its past.
+// The invariant: neither a wait nor a start gets anything that is in its causal history.
 //
 // A chain can be longer than any list, so only the latest MaxListed of each kind are named. A message needs no more, since
 // it reaches each process only once. The earlier signals are summed up by a filter of their names and the last of their moments.
@@ -27,16 +28,17 @@ type CausalHistory struct {
 	Unlisted *record.HistorySignal
 }
 
-// MaxListed bounds the lists of a Past.
+// MaxListed bounds the lists of a CausalHistory.
 const MaxListed = 16
 
-// historyMattersFor is how long after a wait has opened its past is passed on. An input that is later still came after all of that by any clock.
+// historyMattersFor is how long after a wait has opened its causal history is passed on. An input that is later still
+// came after all of that by any clock.
 const historyMattersFor = 10 * Second
 
-// IsEmpty reports whether nothing is in the past.
+// IsEmpty reports whether the history names nothing.
 func (p CausalHistory) IsEmpty() bool { return len(p.Messages)+len(p.Signals) == 0 }
 
-// Record returns a cause that has nothing but the past, or nil if that is empty.
+// Record returns a causal context that has nothing but the history, or nil if that is empty.
 func (p CausalHistory) Record() *record.CausalContext {
 	if p.IsEmpty() {
 		return nil
@@ -54,7 +56,7 @@ func (p CausalHistory) WithSignal(key uint64, logged Moment) CausalHistory {
 	return p.Join(CausalHistory{Signals: []*record.HistorySignal{{Key: key, At: logged.At, Serial: logged.Serial}}})
 }
 
-// Join returns the past of what both have led to. q is the later one.
+// Join returns the causal history of what both have led to. q is the later one.
 func (p CausalHistory) Join(q CausalHistory) CausalHistory {
 	if p.IsEmpty() {
 		return q
@@ -103,13 +105,13 @@ func (p CausalHistory) MayHaveUnlisted(key uint64, logged Moment) bool {
 }
 
 // MayHaveTakenElsewhere reports whether a signal may be one that is no longer listed, and that came to another shard first.
-// If it is not, it was sent before one that has led to the cause, and so is not owed either.
+// If it is not, it was sent before one that has led to the causal context, and so is not owed either.
 func (p CausalHistory) MayHaveTakenElsewhere(s *record.Signal) bool {
 	names := NameSet(p.Unlisted.GetKey())
 	return names|nameOf(s.Key) == names && 0 < s.SentAt && s.SentAt <= p.Unlisted.GetElsewhereAt()
 }
 
-// Shifted returns a past that has come from another shard, whose times lie before some limit.
+// Shifted returns a causal history that has come from another shard, whose times lie before some limit.
 func (p CausalHistory) Shifted(limit int64) CausalHistory {
 	local := func(signal *record.HistorySignal) *record.HistorySignal {
 		return &record.HistorySignal{Key: signal.Key, At: min(signal.At, limit), Serial: math.MaxInt64, ElsewhereAt: min(signal.At, limit)}

@@ -14,14 +14,14 @@ type Effects struct {
 	Envelopes []Outgoing
 	// Jobs joined or left their queues, in this order.
 	Jobs []JobChange
-	// Released has the holds that may have ended.
+	// Released has the reply barriers that may have ended.
 	Released []uint64
-	// Changed has the holds that still stand, but may wait for something else than before.
+	// Changed has the reply barriers that still stand, but may wait for something else than before.
 	Changed []uint64
 	// Outcomes has the results of the requests that have had their turn in a queue. Each replaces
-	// the provisional result with the same hold.
+	// the provisional result with the same reply barrier.
 	Outcomes []Result
-	// Sampled has the bookings of the timers that were set.
+	// Sampled has the timer samples of the timers that were set.
 	Sampled []TimerSample
 	// Expected has the timers that were set or removed, as far as they are bound to fire.
 	Expected []ExpectedTimers
@@ -41,7 +41,8 @@ type Outgoing struct {
 	// Key is that of its row. Encoded is the whole envelope, and in Effects is valid only as long as those.
 	Key, Encoded []byte
 	Barriers     []uint64
-	// Other is the envelope itself, unless that is an update or an offer. The remaining fields describe one of those.
+	// Other is the envelope itself, unless that is an update or a delivery attempt. The remaining fields describe one
+	// of those.
 	Other           *record.Envelope
 	ProcessID       string
 	OpenedAt        int64

@@ -13,10 +13,11 @@ import (
 )
 
 // This is the part of Queues that finds the timers which go before a signal; see calltrees/late_timers.go.
-// It owns the annex rows of the kind rows.AuxCallTreeCausal.
+// It owns the auxiliary rows of the kind rows.AuxCallTreeCausal.
 //
-// The invariant: a family that can have several members lists its open timers by the time from which each counts, unless
-// their instances are suspended. So those that go before a signal are the first rows, however many others there are.
+// The invariant: a call tree that can have several members lists its open timers by the time from which each counts,
+// unless their instances are suspended. So those that go before a signal are the first rows, however many others there
+// are.
 
 // dueAtOnce is how many timers one search returns. A search of a wide instance reads all its waits, so it returns one in dueAtOnce of those.
 const dueAtOnce = 64
@@ -32,7 +33,7 @@ func (tq *Queues) unlistCausal(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-// DueBy implements calltrees.Timers. It also finds timers that are in the family's queue already, at a later place.
+// DueBy implements calltrees.Timers. It also finds timers that are in the call tree's queue already, at a later place.
 // Such an input lapses once its timer has fired.
 func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, isSure bool) {
 	passed := tq.Meta.Passed - tq.WallsBehind
@@ -63,10 +64,10 @@ func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, is
 	return due[:min(len(due), limit)], isSure
 }
 
-// visitListed shows the first timers of an instance's family that count from some time or earlier. It reports false if it has
-// deleted rows in their place, which a member has left by being set aside or migrated.
+// visitListed shows the first timers of an instance's call tree that count from some time or earlier. It reports false
+// if it has deleted rows in their place, which a member has left by being set aside or migrated.
 func (tq *Queues) visitListed(inst *process.Instance, t int64, visit func(*instances.Instance, *process.Wait)) (isSure bool) {
-	// Such a timer has a later place in its process's queue, has moved to its family's, or is due in the former.
+	// Such a timer has a later place in its process's queue, has moved to its call tree's, or is due in the former.
 	if tq.Meta.OverdueThrough < t && !tq.CallTrees.HasPreempting(inst) && !tq.inBatch && !tq.isAnyDueBy(t) {
 		return true
 	}
@@ -86,8 +87,8 @@ func (tq *Queues) visitListed(inst *process.Instance, t int64, visit func(*insta
 	return isSure
 }
 
-// isAnyDueBy reports whether any queue of timers has a row up to some time. That mostly saves a fan-out a scan for each family.
-// The floors differ between replicas, so the rows confirm what they say, and nothing is charged.
+// isAnyDueBy reports whether any queue of timers has a row up to some time. That mostly saves a fan-out a scan for each
+// call tree. The floors differ between replicas, so the rows confirm what they say, and nothing is charged.
 func (tq *Queues) isAnyDueBy(t int64) (found bool) {
 	queues := tq.TimerQueues()
 	for n := 0; n < len(queues) && !found; n++ {

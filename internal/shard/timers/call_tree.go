@@ -9,15 +9,16 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// The annex rows of the kinds rows.AuxCallTreeTimer and rows.AuxCallTreeOverdue keep the timers of a family in order.
+// The auxiliary rows of the kinds rows.AuxCallTreeTimer and rows.AuxCallTreeOverdue keep the timers of a call tree in
+// order.
 //
 // The problem: each process has a queue of its own. After an outage or in a storm, a parent's queue can be served before
 // its child's, and a deadline would then cancel a timer that was due before it.
 //
-// The invariant: a family that can have several members lists the timers that are in those queues. A timer becomes an
-// input only after all that are listed before it. An overdue timer has a later place in its queue, so it is also listed
-// by its rank, and fires in the turn of any member whose timer was due after it.
-// Earlier releases kept no such lists, so an old family's upgrade writes them before any of its timers fires.
+// The invariant: a call tree that can have several members lists the timers that are in those queues. A timer becomes
+// an input only after all that are listed before it. An overdue timer has a later place in its queue, so it is also
+// listed by its rank, and fires in the turn of any member whose timer was due after it. Earlier releases kept no such
+// lists, so an old call tree's upgrade writes them before any of its timers fires.
 
 func isListed(inst *process.Instance, w *process.Wait) bool {
 	return !w.Resumes() && (inst.Caller.CallTree != 0 || inst.Model.HasCalls)

@@ -15,9 +15,9 @@ import (
 // the past or a suspension held it. It then counts from just after its setting or the resumption.
 //
 // A timer that is set by a late one, such as the next occurrence of a cycle, may be overdue only because of that delay. Its row of the kind
-// rows.AuxOverdue keeps the cause that set it, behind the count of setbacks.
+// rows.AuxOverdue keeps the causal context that set it, behind the count of rollbacks.
 
-// delayedCausal returns what the row of an overdue timer keeps of the cause that is setting it.
+// delayedCausal returns what the row of an overdue timer keeps of the causal context that is setting it.
 func (tq *Queues) delayedCausal(inst *process.Instance, w *process.Wait) []byte {
 	if max(tq.Causal.From, inst.ResumedAt()) >= w.DueAt {
 		return nil
@@ -38,7 +38,8 @@ func effectiveTime(inst *process.Instance, w *process.Wait, overdue []byte) int6
 	return w.DueAt
 }
 
-// causalOf returns the cause of a timer that is about to fire. overdue is its row of the kind rows.AuxOverdue, or nil.
+// causalOf returns the causal context of a timer that is about to fire. overdue is its row of the kind rows.AuxOverdue,
+// or nil.
 func (tq *Queues) causalOf(inst *process.Instance, w *process.Wait, overdue []byte) state.CausalContext {
 	c := tq.DueSince(effectiveTime(inst, w, overdue))
 	if len(overdue) > 1 {

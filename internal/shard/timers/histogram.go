@@ -10,27 +10,27 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// This is the part of Queues that says how much work is due when. It owns rows.TableTimerSample.
+// The timer histogram is the part of Queues that says how much work is due when. It owns rows.TableTimerSample.
 //
 // The problem: the leader is to refuse starts whose timers would not fire in time, so it must know what is due at any
 // moment, days ahead and for all processes together. A counter for each second would be one more write for
 // every timer, and a split would leave it wrong.
 //
-// The invariant: one in 1<<sampleBits of the open timers, chosen by a hash, has a booking that stands for so many timers.
-// It is a row that comes and goes with the timer's own, and belongs to the same instance.
+// The invariant: one in 1<<sampleBits of the open timers, chosen by a hash, has a sample that stands for so many
+// timers. It is a row that comes and goes with the timer's own, and belongs to the same instance.
 //
-// No command reads the bookings. Only the leader does, before it logs a start; see shardhost/admission/hot_spots.go.
+// No command reads the samples. Only the leader does, before it logs a start; see shardhost/admission/hot_spots.go.
 const (
 	sampleBits = 5
-	// PerSample is how many timers a booking stands for.
+	// PerSample is how many timers a sample stands for.
 	PerSample = 1 << sampleBits
 	// firingWork is the fixed cost of a timer, with what the meter does not see of it, such as the followers' part.
 	firingWork = 850
 	// Loading an instance takes one more unit for each weightPerWork of its weight.
 	weightPerWork = 16
-	// A cycle is booked for its occurrences within cycleSpan milliseconds, but for no more than maxSampledOccurrences.
+	// A cycle is counted for its occurrences within cycleSpan milliseconds, but for no more than maxSampledOccurrences.
 	cycleSpan, maxSampledOccurrences = 6 * state.Second, 64
-	// SoonWithin is in milliseconds; see state.Booking.
+	// SoonWithin is in milliseconds; see state.TimerSample.
 	SoonWithin = 30 * state.Second
 )
 
@@ -68,7 +68,7 @@ func (tq *Queues) removeSample(inst *process.Instance, w *process.Wait) {
 	}
 }
 
-// occurrences returns how many firings a timer is booked for.
+// occurrences returns how many firings a timer is counted for.
 func (tq *Queues) occurrences(w *process.Wait) int {
 	if !w.Repeats() || !w.StaysOpen() {
 		return 1
@@ -87,7 +87,8 @@ func (tq *Queues) occurrences(w *process.Wait) int {
 	return count
 }
 
-// VisitTimerSamples visits the bookings from one time until before another, in order. It is for use between commits.
+// VisitTimerSamples visits the timer samples from one time until before another, in order. It is for use between
+// commits.
 func (tq *Queues) VisitTimerSamples(from, before int64, visit func(state.TimerSample)) {
 	if from >= before {
 		return
