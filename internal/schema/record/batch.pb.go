@@ -34,7 +34,7 @@ type BatchTurn struct {
 	// Set once the turn has begun to resolve incidents: those that are left.
 	Incidents *IncidentCursor `protobuf:"bytes,3,opt,name=incidents,proto3" json:"incidents,omitempty"`
 	Cancels   bool            `protobuf:"varint,4,opt,name=cancels,proto3" json:"cancels,omitempty"`
-	// The resumption of another member of its family has brought this turn forward.
+	// The resumption of another member of its call tree has brought this turn forward.
 	WithCaller bool `protobuf:"varint,5,opt,name=with_caller,json=withCaller,proto3" json:"with_caller,omitempty"`
 	// That member. Those that are no younger have had their turns.
 	BroughtBy uint64 `protobuf:"fixed64,6,opt,name=brought_by,json=broughtBy,proto3" json:"brought_by,omitempty"`

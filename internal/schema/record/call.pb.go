@@ -352,7 +352,7 @@ type Caller struct {
 	// The call at the top of the tree, which an instance without a parent made. Both are zero in that call itself.
 	TopInstance uint64 `protobuf:"fixed64,6,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
 	TopWait     uint64 `protobuf:"varint,7,opt,name=top_wait,json=topWait,proto3" json:"top_wait,omitempty"`
-	// The parent's family if the child belongs to it, and then the items around the call, as in Input.
+	// The parent's call tree if the child belongs to it, and then the items around the call, as in Input.
 	CallTree uint64 `protobuf:"fixed64,9,opt,name=call_tree,json=callTree,proto3" json:"call_tree,omitempty"`
 	Path     []byte `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
 	// This call, or one above it, is spread.

@@ -24,7 +24,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Settle takes the place of an envelope that is stored but not settled. Its reply waits for the receiver's hold.
+// Settle takes the place of an envelope that is stored but not settled. Its reply waits for the receiver's reply
+// barrier.
 type Settle struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ReplyBarrier uint64                 `protobuf:"fixed64,1,opt,name=reply_barrier,json=replyBarrier,proto3" json:"reply_barrier,omitempty"`
@@ -78,12 +79,12 @@ func (x *Settle) GetSerial() uint64 {
 	return 0
 }
 
-// Cause goes with an input, with its run, and with the waits and envelopes of that run.
+// CausalContext goes with an input, with its run, and with the waits and envelopes of that run.
 type CausalContext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The holds that wait for it. There is more than one only for an offer of several messages.
+	// The reply barriers that wait for it. There is more than one only for a delivery attempt of several messages.
 	Barriers []uint64 `protobuf:"fixed64,1,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
-	// How many thrown signals, buffered messages and calls to other families lie between a request and it.
+	// How many thrown signals, buffered messages and calls to other call trees lie between a request and it.
 	Links uint32 `protobuf:"varint,2,opt,name=links,proto3" json:"links,omitempty"`
 	// The effective time, from which its waits count as open.
 	From int64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
@@ -96,7 +97,7 @@ type CausalContext struct {
 	ArrivalSerial uint64 `protobuf:"varint,7,opt,name=arrival_serial,json=arrivalSerial,proto3" json:"arrival_serial,omitempty"`
 	// A Bloom filter of the names of the thrown signals that have led to it.
 	Thrown uint64 `protobuf:"fixed64,8,opt,name=thrown,proto3" json:"thrown,omitempty"`
-	// These three are a state.Past.
+	// These three are a state.CausalHistory.
 	Messages []uint64         `protobuf:"fixed64,9,rep,packed,name=messages,proto3" json:"messages,omitempty"`
 	Signals  []*HistorySignal `protobuf:"bytes,10,rep,name=signals,proto3" json:"signals,omitempty"`
 	Unlisted *HistorySignal   `protobuf:"bytes,11,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
@@ -220,7 +221,8 @@ func (x *CausalContext) GetSerialBefore() int64 {
 	return 0
 }
 
-// PastSignal is a signal that has led to a cause, with the time and Meta.serial at which the shard logged it.
+// HistorySignal is a signal that has led to a causal context, with the time and Meta.serial at which the shard logged
+// it.
 type HistorySignal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -290,7 +292,7 @@ func (x *HistorySignal) GetElsewhereAt() int64 {
 	return 0
 }
 
-// Hold counts what a reply waits for.
+// ReplyBarrier counts what a reply waits for.
 type ReplyBarrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts uint32                 `protobuf:"varint,1,opt,name=parts,proto3" json:"parts,omitempty"`
@@ -353,7 +355,7 @@ func (x *ReplyBarrier) GetFanout() uint64 {
 	return 0
 }
 
-// Origins has a process.Origin for each token that is on a sequence flow, as an index.
+// TokenContexts has a process.TokenContext for each token that is on a sequence flow, as an index.
 type TokenContexts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Distinct      [][]byte               `protobuf:"bytes,1,rep,name=distinct,proto3" json:"distinct,omitempty"`

@@ -167,7 +167,7 @@ type LossRepair struct {
 	Repaired uint64 `protobuf:"varint,2,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// The last since which the directories have confirmed all its interests.
 	Registered uint64 `protobuf:"varint,3,opt,name=registered,proto3" json:"registered,omitempty"`
-	// Its message waits at the mailboxes of these slots are still being announced again.
+	// Its message waits at the correlation buffers of these slots are still being announced again.
 	Unannounced *Span `protobuf:"bytes,4,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// For each loss of this shard's own, the last row of the change log that it kept.
 	Rollbacks []uint64 `protobuf:"varint,5,rep,packed,name=rollbacks,proto3" json:"rollbacks,omitempty"`
@@ -180,7 +180,7 @@ type LossRepair struct {
 	AwaitsReconciliation bool `protobuf:"varint,9,opt,name=awaits_reconciliation,json=awaitsReconciliation,proto3" json:"awaits_reconciliation,omitempty"`
 	// The last block of the instances whose journals it reads.
 	ReconcileThrough uint64 `protobuf:"varint,10,opt,name=reconcile_through,json=reconcileThrough,proto3" json:"reconcile_through,omitempty"`
-	// How many of the setbacks were under a release whose positions did not count them.
+	// How many of the rollbacks were under a release whose positions did not count them.
 	RollbacksBeforeUpgrade uint32 `protobuf:"varint,12,opt,name=rollbacks_before_upgrade,json=rollbacksBeforeUpgrade,proto3" json:"rollbacks_before_upgrade,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache

@@ -249,13 +249,13 @@ type KeptID struct {
 	Instances []uint64 `protobuf:"fixed64,3,rep,packed,name=instances,proto3" json:"instances,omitempty"`
 	// The message's status is kept in another row.
 	HasStatus bool `protobuf:"varint,4,opt,name=has_status,json=hasStatus,proto3" json:"has_status,omitempty"`
-	// The rows which say that this is the last message that one of the instances has taken from its mailbox.
+	// The rows which say that this is the last message that one of the instances has taken from its correlation buffer.
 	LastTakenRows [][]byte `protobuf:"bytes,5,rep,name=last_taken_rows,json=lastTakenRows,proto3" json:"last_taken_rows,omitempty"`
 	// The processes that took the message, or that it could start. Earlier releases did not record them.
 	Processes []string `protobuf:"bytes,14,rep,name=processes,proto3" json:"processes,omitempty"`
 	// It is the message's.
 	CopiedUntil int64 `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
-	// The row was made from a RecalledSignal, and the fingerprint is that one's.
+	// The row was made from a RecoveredSignal, and the fingerprint is that one's.
 	Recovered bool `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Only for a message that the shard has lost: who has had it. Its repeat is published for the other processes.
 	Survivors     []*api.Delivery `protobuf:"bytes,86,rep,name=survivors,proto3" json:"survivors,omitempty"`
@@ -363,7 +363,7 @@ func (x *KeptID) GetSurvivors() []*api.Delivery {
 	return nil
 }
 
-// RecalledSignal tells the shard of a signal's name that some instances have the signal in their journals.
+// RecoveredSignal tells the shard of a signal's name that some instances have the signal in their journals.
 type RecoveredSignal struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

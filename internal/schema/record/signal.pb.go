@@ -32,7 +32,7 @@ type SignalInput struct {
 	// The time and Meta.serial at which this shard logged it.
 	At     int64  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	Serial uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
-	// Only in a retained signal: its effective time, and a cause that has its past if it has any.
+	// Only in a retained signal: its effective time, and a causal context that has its causal history if it has any.
 	From    int64          `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
 	History *CausalContext `protobuf:"bytes,11,opt,name=history,proto3" json:"history,omitempty"`
 	// Set once its turn has begun: the ids of the waits that are left.
@@ -334,7 +334,7 @@ func (x *SignalLoad) GetPace() int64 {
 	return 0
 }
 
-// PastSignals is a page of the signals that the shard of a name has retained, and has not sent to the asker.
+// EarlierSignals is a page of the signals that the shard of a name has retained, and has not sent to the asker.
 type EarlierSignals struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Signals []*SignalInput         `protobuf:"bytes,1,rep,name=signals,proto3" json:"signals,omitempty"`
@@ -411,7 +411,7 @@ type InterestUpdate struct {
 	CheapFrom  int64 `protobuf:"varint,11,opt,name=cheap_from,json=cheapFrom,proto3" json:"cheap_from,omitempty"`
 	CheapUntil int64 `protobuf:"varint,12,opt,name=cheap_until,json=cheapUntil,proto3" json:"cheap_until,omitempty"`
 	Guessed    int64 `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
-	// As in the PastSignals that answered the update before.
+	// As in the EarlierSignals that answered the update before.
 	ContinuesAfter []byte `protobuf:"bytes,14,opt,name=continues_after,json=continuesAfter,proto3" json:"continues_after,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -634,7 +634,7 @@ func (x *Signal) GetSentAt() int64 {
 	return 0
 }
 
-// OwnSignal names the throw of a resumed family, whose queue cluster version 3 had wait for its answer.
+// OwnSignal names the throw of a resumed call tree, whose queue cluster version 3 had wait for its answer.
 type OwnSignal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	CallTree uint64                 `protobuf:"fixed64,1,opt,name=call_tree,json=callTree,proto3" json:"call_tree,omitempty"`
@@ -1062,7 +1062,7 @@ type Interest struct {
 	FirstSignalAt int64 `protobuf:"varint,13,opt,name=first_signal_at,json=firstSignalAt,proto3" json:"first_signal_at,omitempty"`
 	// The serial of the last of those.
 	LastSignalSerial uint64 `protobuf:"varint,14,opt,name=last_signal_serial,json=lastSignalSerial,proto3" json:"last_signal_serial,omitempty"`
-	// Until this time, in microseconds, some family is taken to have the name's signals in its queue.
+	// Until this time, in microseconds, some call tree is taken to have the name's signals in its queue.
 	QueuedUntil   int64 `protobuf:"varint,15,opt,name=queued_until,json=queuedUntil,proto3" json:"queued_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1210,7 +1210,7 @@ type Broadcast struct {
 	Delivered  uint64  `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The instances that it started.
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
-	// Its only hold, if any, is named by the signal's key.
+	// Its only reply barrier, if any, is named by the signal's key.
 	Causal *CausalContext `protobuf:"bytes,39,opt,name=causal,proto3" json:"causal,omitempty"`
 	// LossRepair.latest as it was when the signal was last sent.
 	AfterLoss uint64 `protobuf:"varint,35,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
@@ -1225,7 +1225,7 @@ type Broadcast struct {
 	StartVariables []byte   `protobuf:"bytes,141,opt,name=start_variables,json=startVariables,proto3" json:"start_variables,omitempty"`
 	// Some row of its directory had a cost.
 	Charged bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
-	// Later signals of its name wait for its receipts.
+	// Later signals of its name wait for its acks.
 	Awaited bool `protobuf:"varint,161,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// They include every instance that it has reached.
 	Reaches       []*Reach `protobuf:"bytes,38,rep,name=reaches,proto3" json:"reaches,omitempty"`
@@ -1401,7 +1401,7 @@ type Span struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// Its receipt has said that its fan-out has ended, and its result is on its way.
+	// Its ack has said that its fan-out has ended, and its result is on its way.
 	HasEnded      bool `protobuf:"varint,9,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1472,7 +1472,7 @@ type Fanout struct {
 	Reached uint64 `protobuf:"varint,6,opt,name=reached,proto3" json:"reached,omitempty"`
 	// After a split, the successor with this slot keeps the count so far.
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
-	// It has served all its subscriptions, and lasts only until the holds of their runs have ended.
+	// It has served all its subscriptions, and lasts only until the reply barriers of their runs have ended.
 	Walked bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
 	// Names take turns. In the oldest fan-out of a name, these are the serial and the time at which its
 	// last turn ended. The times and the cost here are in microseconds.
@@ -1493,7 +1493,7 @@ type Fanout struct {
 	// The least and the greatest block of the instances that it has reached.
 	Oldest uint64 `protobuf:"varint,17,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Newest uint64 `protobuf:"varint,18,opt,name=newest,proto3" json:"newest,omitempty"`
-	// That of its signal. If it has a hold, the deliveries of each slot get one of their own.
+	// That of its signal. If it has a reply barrier, the deliveries of each slot get one of their own.
 	Causal *CausalContext `protobuf:"bytes,19,opt,name=causal,proto3" json:"causal,omitempty"`
 	// The serial of the name's last signal before this one, if the shard is sure of it.
 	Previous      uint64 `protobuf:"varint,20,opt,name=previous,proto3" json:"previous,omitempty"`

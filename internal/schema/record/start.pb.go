@@ -26,7 +26,7 @@ const (
 )
 
 // StartEvents updates a shard's table of message and signal start events. An empty one
-// changes nothing, and is sent for its receipt.
+// changes nothing, and is sent for its ack.
 type StartEvents struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
