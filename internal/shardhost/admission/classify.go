@@ -184,30 +184,30 @@ const cachedSources = 1 << 15
 // read rows. It knows the keys that this replica has lately handed out or served as leader. The apply loop
 // writes it, and any loop may read it.
 //
-// It is direct-mapped by the key's block. Each place has the rest of the block's number in its upper half, and
+// It is direct-mapped by the key's block. Each entry has the rest of the block's number in its upper half, and
 // the lower half of the source in the other.
 type sourceCache struct {
-	// places is nil until the replica leads.
-	places atomic.Pointer[[cachedSources]atomic.Uint64]
+	// entries is nil until the replica leads.
+	entries atomic.Pointer[[cachedSources]atomic.Uint64]
 }
 
 func (c *sourceCache) note(key, source uint64) {
-	if c.places.Load() == nil {
-		c.places.Store(new([cachedSources]atomic.Uint64))
+	if c.entries.Load() == nil {
+		c.entries.Store(new([cachedSources]atomic.Uint64))
 	}
 	block := keys.Block(key)
-	c.places.Load()[block%cachedSources].Store(block/cachedSources<<32 | uint64(uint32(source)))
+	c.entries.Load()[block%cachedSources].Store(block/cachedSources<<32 | uint64(uint32(source)))
 }
 
 // lookUp returns zero for a key that is not in the cache.
 func (c *sourceCache) lookUp(key uint64) uint32 {
-	places := c.places.Load()
-	if places == nil || key == 0 {
+	entries := c.entries.Load()
+	if entries == nil || key == 0 {
 		return 0
 	}
 	block := keys.Block(key)
-	if place := places[block%cachedSources].Load(); place>>32 == block/cachedSources {
-		return uint32(place)
+	if entry := entries[block%cachedSources].Load(); entry>>32 == block/cachedSources {
+		return uint32(entry)
 	}
 	return 0
 }

@@ -46,7 +46,8 @@ const (
 //  1. When a timer is set that is bound to fire, the leader now and then fires it in a copy of the instance.
 //  2. After a duration, timers fire at the rate at which they are set. So their process's starts are charged for the steps.
 //  3. Cycles count towards their budget from when they are set.
-//  4. The HotSpotDetector adds the steps to the timer histogram, which finds the timers that are due together. Where that is too coarse, a countedSite does.
+//  4. The HotSpotDetector adds the steps to the timer histogram, which finds the timers that are due together.
+//     Where that is too coarse, a countedSite does.
 //
 // All this is the leader's own opinion, and decides only what is logged.
 type costEstimator struct {

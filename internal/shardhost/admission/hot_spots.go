@@ -38,7 +38,8 @@ const (
 //
 // The steps:
 //
-//  1. A firing has a fixed cost, and the shard keeps a histogram of its timers, made of samples. The costEstimator adds the steps that follow.
+//  1. A firing has a fixed cost, and the shard keeps a histogram of its timers, made of samples.
+//     The costEstimator adds the steps that follow.
 //  2. As samples are added, the leader reviews the seconds around the latest one. It works out how far behind the
 //     shard would fall there, on a node that has taken over as many shards again.
 //  3. If that is too far, and the sample's process has a real part in it, those seconds are a hot spot for that process.

@@ -36,7 +36,7 @@ func (h *Handoff) Inherit(t *Table, slots keys.Range) {
 		return
 	}
 	for l := range h.leases.Load().all {
-		if slots.Contains(keys.Slot(l.place.Key)) {
+		if slots.Contains(keys.Slot(l.position.Key)) {
 			t.put(l)
 		}
 	}

@@ -107,8 +107,8 @@ func (j *Leaser) Withdraw() {
 	}
 }
 
-// offer records that the job at a place has no lease. The zero place stands for any.
-func (j *Leaser) offer(jobType string, place shard.JobPosition) {
+// offer records that the job at a position has no lease. The zero position stands for any.
+func (j *Leaser) offer(jobType string, position shard.JobPosition) {
 	q := j.queues[jobType]
 	isNew := q == nil
 	if isNew {
@@ -116,15 +116,15 @@ func (j *Leaser) offer(jobType string, place shard.JobPosition) {
 			return
 		}
 		if j.overflowed {
-			place = shard.JobPosition{} // Earlier jobs of the type may have been left out.
+			position = shard.JobPosition{} // Earlier jobs of the type may have been left out.
 		}
-		q = &jobQueue{from: place, offeredAt: j.Runtime.Now(), askedAt: j.electedAt}
+		q = &jobQueue{from: position, offeredAt: j.Runtime.Now(), askedAt: j.electedAt}
 		j.queues[jobType] = q
 	}
-	if place == (shard.JobPosition{}) {
+	if position == (shard.JobPosition{}) {
 		j.restart(jobType, q)
 	} else {
-		q.reopen(place)
+		q.reopen(position)
 	}
 	if isNew || q.from.Priority != q.priority {
 		j.supply(jobType, q)
@@ -163,15 +163,15 @@ func (t *Table) Committed(changes []shard.JobChange, j *Leaser) {
 	}
 }
 
-// endLease drops the lease of a job that has left a place in its queue. A lease for another place stays, because
+// endLease drops the lease of a job that has left a position in its queue. A lease for another position stays, because
 // a replica that has been reopened replays the failures that came before the leases that it holds.
-func (t *Table) endLease(place shard.JobPosition, j *Leaser) {
+func (t *Table) endLease(position shard.JobPosition, j *Leaser) {
 	if j != nil {
-		delete(j.lapsed, place.Key)
+		delete(j.lapsed, position.Key)
 	}
-	t.noteChange(place, 0)
-	if t.holds(place) {
-		t.remove(place.Key)
+	t.noteChange(position, 0)
+	if t.holds(position) {
+		t.remove(position.Key)
 	}
 }
 
@@ -273,8 +273,8 @@ func (j *Leaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) {
 		if size > maxJobBytes || j.Shard.ParseWork()-parsedBefore >= shard.SliceParseWork {
 			break
 		}
-		place := rest[0].place
-		job := j.Shard.Job(rest[0].instance, place.Key, ask.FetchVariables)
+		position := rest[0].position
+		job := j.Shard.Job(rest[0].instance, position.Key, ask.FetchVariables)
 		if job == nil {
 			continue
 		}
@@ -292,14 +292,14 @@ func (j *Leaser) activate(req *wire.Lease) (found []*api.Job, tooLarge bool) {
 		if tooLarge {
 			break
 		}
-		j.classifier.NoteJob(place.Key, process, ask.Type)
+		j.classifier.NoteJob(position.Key, process, ask.Type)
 		found = append(found, job)
-		q.served(place)
-		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, req.Fetch, process})
+		q.served(position)
+		j.leases.put(lease{ask.Type, position, until, ask.Worker, ask.Holder, req.Fetch, process})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 	for _, job := range rest {
-		q.reopen(job.place)
+		q.reopen(job.position)
 	}
 	if drained && len(rest) == 0 {
 		delete(j.queues, ask.Type)
@@ -337,13 +337,13 @@ func (j *Leaser) release(hasEnded func(lease) bool) {
 			j.nextExpiry = min(j.nextExpiry, l.until)
 		}
 	}
-	slices.SortFunc(ended, func(a, b lease) int { return cmp.Compare(a.place.Key, b.place.Key) })
+	slices.SortFunc(ended, func(a, b lease) int { return cmp.Compare(a.position.Key, b.position.Key) })
 	for _, l := range ended {
-		j.leases.remove(l.place.Key)
+		j.leases.remove(l.position.Key)
 		if j.linesMayBeStale {
-			l.place = shard.JobPosition{}
+			l.position = shard.JobPosition{}
 		}
-		j.offer(l.jobType, l.place)
+		j.offer(l.jobType, l.position)
 	}
 }
 
@@ -351,8 +351,8 @@ func (j *Leaser) release(hasEnded func(lease) bool) {
 func (j *Leaser) expire(now time.Duration) {
 	if now >= j.nextExpiry {
 		j.release(func(l lease) bool {
-			if l.until <= now && (len(j.lapsed) < mostLapsed || j.lapsed[l.place.Key] > 0) {
-				j.lapsed[l.place.Key]++
+			if l.until <= now && (len(j.lapsed) < mostLapsed || j.lapsed[l.position.Key] > 0) {
+				j.lapsed[l.position.Key]++
 			}
 			return l.until <= now
 		})

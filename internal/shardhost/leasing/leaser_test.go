@@ -22,8 +22,8 @@ func TestReplayingAJobsEarlierFailureDoesNotEndItsLease(t *testing.T) {
 	require.Equal(t, 1, r.work(time.Millisecond))
 
 	for l := range r.leases.all {
-		earlier := shard.JobPosition{Since: l.place.Since - 1, Key: l.place.Key}
-		r.commitChanges([]shard.JobChange{{Type: l.jobType, Position: earlier}, {Type: l.jobType, Position: l.place, Queued: true}})
+		earlier := shard.JobPosition{Since: l.position.Since - 1, Key: l.position.Key}
+		r.commitChanges([]shard.JobChange{{Type: l.jobType, Position: earlier}, {Type: l.jobType, Position: l.position, Queued: true}})
 	}
 	require.Zero(t, r.work(time.Millisecond))
 }
@@ -59,7 +59,7 @@ func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
 	r.store(1)
 	held, _ := r.leases.of(r.fetch(activation("release", 1))[0])
 	timeout := time.Hour.Milliseconds()
-	r.leaser.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
+	r.leaser.renew(shard.JobChange{Type: held.jobType, Position: held.position, Lease: &timeout})
 
 	r.fetch(&wire.Lease{Abandoned: []uint64{1}})
 	require.Empty(t, r.fetch(activation("release", 2)))
@@ -72,9 +72,9 @@ func TestALeaseShowsTheStreamThatHoldsItEvenAfterARenewal(t *testing.T) {
 	ask.Activate.Holder = 7
 	held, _ := r.leases.of(r.fetch(ask)[0])
 	timeout := time.Hour.Milliseconds()
-	r.leaser.renew(shard.JobChange{Type: held.jobType, Position: held.place, Lease: &timeout})
+	r.leaser.renew(shard.JobChange{Type: held.jobType, Position: held.position, Lease: &timeout})
 
-	wait := &api.Wait{Kind: "JOB", Key: held.place.Key}
+	wait := &api.Wait{Kind: "JOB", Key: held.position.Key}
 	r.leaser.ShowHolders(wait)
 	require.EqualValues(t, 7, wait.Holder)
 }
@@ -83,7 +83,7 @@ func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)
 	for n := range uint64(maxLeases) {
-		r.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
+		r.leases.put(lease{jobType: "export", position: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
 	require.Zero(t, r.leases.roomFor("export"))
 	require.Len(t, r.fetch(activation("release", 1)), 1)
@@ -95,7 +95,7 @@ func TestTheLeasesOfTenThousandTypesLeaveRoomForOthers(t *testing.T) {
 	for n := range 10_000 {
 		jobType := fmt.Sprint("export-", n)
 		for range r.leases.roomFor(jobType) {
-			r.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.leases.byJob))}, until: 1000 * time.Hour})
+			r.leases.put(lease{jobType: jobType, position: shard.JobPosition{Key: 1<<62 + uint64(len(r.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
 	require.LessOrEqual(t, len(r.leases.byJob), 2*maxLeases)
@@ -108,7 +108,7 @@ func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 	for n := 0; len(r.leases.byJob) < 2*maxLeases; n++ {
 		jobType := fmt.Sprint("export-", n)
 		for range r.leases.roomFor(jobType) {
-			r.leases.put(lease{jobType: jobType, place: shard.JobPosition{Key: 1<<62 + uint64(len(r.leases.byJob))}, until: 1000 * time.Hour})
+			r.leases.put(lease{jobType: jobType, position: shard.JobPosition{Key: 1<<62 + uint64(len(r.leases.byJob))}, until: 1000 * time.Hour})
 		}
 	}
 	require.Len(t, r.fetch(activation("release", 1)), 1)
@@ -118,7 +118,7 @@ func TestAProcessGetsOnlyItsShareOnceTheLeasesAreUsedUp(t *testing.T) {
 	r := newRig(t)
 	r.store(3 * processShare)
 	for n := range uint64(2 * maxLeases) {
-		r.leases.put(lease{jobType: "export", place: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
+		r.leases.put(lease{jobType: "export", position: shard.JobPosition{Key: 1<<62 + n}, until: 1000 * time.Hour})
 	}
 	fetch := func() []uint64 {
 		ask := activation("release", 1)

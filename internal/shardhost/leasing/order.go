@@ -14,7 +14,7 @@ import (
 const maxSpans, maxTurns = 1024, 1024
 
 type queuedJob struct {
-	place    shard.JobPosition
+	position shard.JobPosition
 	instance uint64
 }
 
@@ -32,31 +32,31 @@ func (j *Leaser) restart(jobType string, q *jobQueue) {
 		q.roundRobin.taken = nil
 	}
 	for _, from := range []shard.JobPosition{{JobLine: shard.JobLine{Group: 1}}, {}} {
-		j.Shard.Jobs(jobType, from, func(place shard.JobPosition, _ uint64) bool {
-			q.from = place
-			q.reopen(place)
+		j.Shard.Jobs(jobType, from, func(position shard.JobPosition, _ uint64) bool {
+			q.from = position
+			q.reopen(position)
 			return false
 		})
 	}
 }
 
-// reopen records that the job at a place is free.
-func (q *jobQueue) reopen(place shard.JobPosition) {
-	if place.Compare(q.from) < 0 {
-		q.from = place
+// reopen records that the job at a position is free.
+func (q *jobQueue) reopen(position shard.JobPosition) {
+	if position.Compare(q.from) < 0 {
+		q.from = position
 	}
 	switch {
 	case q.roundRobin != nil:
-		q.roundRobin.taken.cut(place)
-	case place.JobLine != shard.JobLine{}:
+		q.roundRobin.taken.cut(position)
+	case position.JobLine != shard.JobLine{}:
 		q.roundRobin = &roundRobin{turns: map[int32]uint64{}}
 	}
 }
 
 // served records that a job has had the turn of its key.
-func (q *jobQueue) served(place shard.JobPosition) {
+func (q *jobQueue) served(position shard.JobPosition) {
 	if q.roundRobin != nil {
-		q.roundRobin.turns[place.Priority] = place.Group + 1
+		q.roundRobin.turns[position.Priority] = position.Group + 1
 	}
 }
 
@@ -70,15 +70,15 @@ func (j *Leaser) next(jobType string, q *jobQueue, limit int, least int32) (jobs
 		limit = 0
 	}
 	drained = true
-	j.Shard.Jobs(jobType, q.from, func(place shard.JobPosition, instance uint64) bool {
-		if j.leases.holds(place) {
+	j.Shard.Jobs(jobType, q.from, func(position shard.JobPosition, instance uint64) bool {
+		if j.leases.holds(position) {
 			return true
 		}
 		drained = len(jobs) < limit
 		if drained {
-			jobs = append(jobs, queuedJob{place, instance})
+			jobs = append(jobs, queuedJob{position, instance})
 		} else {
-			q.from = place
+			q.from = position
 		}
 		return drained
 	})
@@ -94,26 +94,26 @@ func (j *Leaser) nextInTurn(jobType string, q *jobQueue, limit int, least int32)
 		clear(r.turns)
 	}
 	head := j.firstFree(jobType, r, q.from)
-	turn := shard.JobLine{Priority: head.place.Priority, Group: r.turns[head.place.Priority]}
-	for head.place != shard.EndOfJobs && len(jobs) < limit && turn.Priority >= least {
+	turn := shard.JobLine{Priority: head.position.Priority, Group: r.turns[head.position.Priority]}
+	for head.position != shard.EndOfJobs && len(jobs) < limit && turn.Priority >= least {
 		job := head
-		if turn.Group > head.place.Group {
-			if later := j.firstFree(jobType, r, shard.JobPosition{JobLine: turn}); later.place != shard.EndOfJobs && later.place.Priority == turn.Priority {
+		if turn.Group > head.position.Group {
+			if later := j.firstFree(jobType, r, shard.JobPosition{JobLine: turn}); later.position != shard.EndOfJobs && later.position.Priority == turn.Priority {
 				job = later
 			}
 		}
 		jobs = append(jobs, job)
-		r.taken.add(job.place, job.place.Next())
-		turn.Group = job.place.Group + 1
+		r.taken.add(job.position, job.position.Next())
+		turn.Group = job.position.Group + 1
 		if job == head {
-			head = j.firstFree(jobType, r, head.place)
+			head = j.firstFree(jobType, r, head.position)
 		}
-		if head.place.Priority != turn.Priority {
-			turn = shard.JobLine{Priority: head.place.Priority, Group: r.turns[head.place.Priority]}
+		if head.position.Priority != turn.Priority {
+			turn = shard.JobLine{Priority: head.position.Priority, Group: r.turns[head.position.Priority]}
 		}
 	}
-	q.from = head.place
-	return jobs, head.place == shard.EndOfJobs
+	q.from = head.position
+	return jobs, head.position == shard.EndOfJobs
 }
 
 // isContended reports whether a queue's highest priority has free jobs of more than one key.
@@ -122,11 +122,11 @@ func (j *Leaser) isContended(jobType string) bool {
 	if q.roundRobin == nil {
 		return false
 	}
-	other := j.firstFree(jobType, q.roundRobin, shard.JobPosition{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).place
+	other := j.firstFree(jobType, q.roundRobin, shard.JobPosition{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).position
 	return other != shard.EndOfJobs && other.Priority == q.from.Priority
 }
 
-// firstFree returns the first free job from a place on, or else one at shard.EndOfJobs.
+// firstFree returns the first free job from a position on, or else one at shard.EndOfJobs.
 func (j *Leaser) firstFree(jobType string, r *roundRobin, from shard.JobPosition) queuedJob {
 	s := &j.search
 	if s.visitor == nil {
@@ -134,13 +134,13 @@ func (j *Leaser) firstFree(jobType string, r *roundRobin, from shard.JobPosition
 		s.visitor = s.visit
 	}
 	s.taken = r.taken
-	s.found = queuedJob{place: shard.EndOfJobs}
+	s.found = queuedJob{position: shard.EndOfJobs}
 	for s.resumeAt = r.taken.skip(from); s.resumeAt != shard.EndOfJobs; {
 		start := s.resumeAt
 		s.resumeAt = shard.EndOfJobs
 		j.Shard.Jobs(jobType, start, s.visitor)
 	}
-	r.taken.add(from, s.found.place)
+	r.taken.add(from, s.found.position)
 	return s.found
 }
 
@@ -154,15 +154,15 @@ type freeSearch struct {
 	resumeAt shard.JobPosition
 }
 
-func (s *freeSearch) visit(place shard.JobPosition, instance uint64) bool {
-	if beyond := s.taken.skip(place); beyond != place {
+func (s *freeSearch) visit(position shard.JobPosition, instance uint64) bool {
+	if beyond := s.taken.skip(position); beyond != position {
 		s.resumeAt = beyond
 		return false
 	}
-	if s.leases.holds(place) {
+	if s.leases.holds(position) {
 		return true
 	}
-	s.found = queuedJob{place, instance}
+	s.found = queuedJob{position, instance}
 	return false
 }
 
@@ -173,21 +173,21 @@ type spans []span
 // A span begins at from, and ends before to.
 type span struct{ from, to shard.JobPosition }
 
-// find returns the index of the first span that does not end before a place, or at it.
-func (s spans) find(place shard.JobPosition) int {
-	i, endsThere := slices.BinarySearchFunc(s, place, func(s span, p shard.JobPosition) int { return s.to.Compare(p) })
+// find returns the index of the first span that does not end before a position, or at it.
+func (s spans) find(position shard.JobPosition) int {
+	i, endsThere := slices.BinarySearchFunc(s, position, func(s span, p shard.JobPosition) int { return s.to.Compare(p) })
 	if endsThere {
 		i++
 	}
 	return i
 }
 
-// skip returns the first place from some place on that is in no span.
-func (s spans) skip(place shard.JobPosition) shard.JobPosition {
-	if i := s.find(place); i < len(s) && s[i].from.Compare(place) <= 0 {
+// skip returns the first position from some position on that is in no span.
+func (s spans) skip(position shard.JobPosition) shard.JobPosition {
+	if i := s.find(position); i < len(s) && s[i].from.Compare(position) <= 0 {
 		return s[i].to
 	}
-	return place
+	return position
 }
 
 // add merges the new span with those that it touches.
@@ -212,13 +212,13 @@ func (s *spans) add(from, to shard.JobPosition) {
 	*s = slices.Replace(all, first, end, span{from, to})
 }
 
-// cut takes one place out.
-func (s *spans) cut(place shard.JobPosition) {
-	i := s.find(place)
-	if i == len(*s) || (*s)[i].from.Compare(place) > 0 {
+// cut takes one position out.
+func (s *spans) cut(position shard.JobPosition) {
+	i := s.find(position)
+	if i == len(*s) || (*s)[i].from.Compare(position) > 0 {
 		return
 	}
-	parts := []span{{(*s)[i].from, place}, {place.Next(), (*s)[i].to}}
+	parts := []span{{(*s)[i].from, position}, {position.Next(), (*s)[i].to}}
 	*s = slices.Replace(*s, i, i+1, slices.DeleteFunc(parts, func(s span) bool { return s.from == s.to })...)
 	if len(*s) > 2*maxSpans {
 		*s = nil

@@ -46,11 +46,11 @@ func (r *rig) takeCalls(most int, fetch uint64) []*api.Job {
 func (r *rig) freeCalls() map[uint64]shard.JobPosition {
 	free := map[uint64]shard.JobPosition{}
 	var last shard.JobPosition
-	r.shard.Jobs("call", shard.JobPosition{}, func(place shard.JobPosition, _ uint64) bool {
-		require.Negative(r.t, last.Compare(place), "the rows are in another order than their places")
-		last = place
-		if !r.leases.holds(place) {
-			free[place.Key] = place
+	r.shard.Jobs("call", shard.JobPosition{}, func(position shard.JobPosition, _ uint64) bool {
+		require.Negative(r.t, last.Compare(position), "the rows are in another order than their positions")
+		last = position
+		if !r.leases.holds(position) {
+			free[position.Key] = position
 		}
 		return true
 	})
@@ -106,30 +106,30 @@ func TestJobsGoByPriorityThenInTurnsThenByAgeWhateverHappensToTheQueue(t *testin
 }
 
 func requireIsNext(t *testing.T, job *api.Job, free map[uint64]shard.JobPosition, passedOver map[shard.JobLine]map[shard.JobLine]bool) {
-	place, isFree := free[job.Key]
+	position, isFree := free[job.Key]
 	require.True(t, isFree)
-	require.Equal(t, place.Priority, job.Priority)
+	require.Equal(t, position.Priority, job.Priority)
 	delete(free, job.Key)
-	delete(passedOver, place.JobLine)
+	delete(passedOver, position.JobLine)
 	rivals := map[shard.JobLine]bool{}
 	for _, other := range free {
-		require.LessOrEqual(t, other.Priority, place.Priority)
-		if other.JobLine == place.JobLine {
-			require.Negative(t, place.Compare(other), "an older job of the line waits")
-		} else if other.Priority == place.Priority {
+		require.LessOrEqual(t, other.Priority, position.Priority)
+		if other.JobLine == position.JobLine {
+			require.Negative(t, position.Compare(other), "an older job of the line waits")
+		} else if other.Priority == position.Priority {
 			rivals[other.JobLine] = true
 		}
 	}
 	for line := range rivals {
-		require.False(t, passedOver[line][place.JobLine], "a key has had two turns while another waited")
+		require.False(t, passedOver[line][position.JobLine], "a key has had two turns while another waited")
 		if passedOver[line] == nil {
 			passedOver[line] = map[shard.JobLine]bool{}
 		}
-		passedOver[line][place.JobLine] = true
+		passedOver[line][position.JobLine] = true
 	}
 }
 
-func TestAJobThatIsReprioritizedKeepsItsLeaseAndReturnsToItsNewPlace(t *testing.T) {
+func TestAJobThatIsReprioritizedKeepsItsLeaseAndReturnsToItsNewPosition(t *testing.T) {
 	r := newRankingRig(t)
 	for range 3 {
 		r.startRanked(0, "")
@@ -144,24 +144,24 @@ func TestAJobThatIsReprioritizedKeepsItsLeaseAndReturnsToItsNewPlace(t *testing.
 	require.Equal(t, held, r.takeCalls(1, 3)[0].Key)
 }
 
-func TestSpansAreTheSetOfPlacesThatWereAddedAndNotCut(t *testing.T) {
+func TestSpansAreTheSetOfPositionsThatWereAddedAndNotCut(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 0))
 	const length = 60
-	places := []shard.JobPosition{{Since: 9}}
-	for len(places) <= length {
-		places = append(places, places[len(places)-1].Next())
+	positions := []shard.JobPosition{{Since: 9}}
+	for len(positions) <= length {
+		positions = append(positions, positions[len(positions)-1].Next())
 	}
 	var s spans
 	taken := map[int]bool{}
 	for range 5000 {
 		at := dice.IntN(length)
 		if end := min(length, at+dice.IntN(5)); dice.IntN(3) == 0 {
-			s.add(places[at], places[end])
+			s.add(positions[at], positions[end])
 			for ; at < end; at++ {
 				taken[at] = true
 			}
 		} else {
-			s.cut(places[at])
+			s.cut(positions[at])
 			delete(taken, at)
 		}
 		for from := range length {
@@ -169,7 +169,7 @@ func TestSpansAreTheSetOfPlacesThatWereAddedAndNotCut(t *testing.T) {
 			for taken[free] {
 				free++
 			}
-			require.Equal(t, places[free], s.skip(places[from]), "%v", slices.SortedFunc(maps.Keys(taken), cmp.Compare))
+			require.Equal(t, positions[free], s.skip(positions[from]), "%v", slices.SortedFunc(maps.Keys(taken), cmp.Compare))
 		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 // Pass encodes the leases for the next leader.
 func (t *Table) Pass() []byte {
 	leases := slices.SortedFunc(t.all, func(a, b lease) int {
-		return cmp.Or(cmp.Compare(b.until, a.until), cmp.Compare(a.place.Key, b.place.Key))
+		return cmp.Or(cmp.Compare(b.until, a.until), cmp.Compare(a.position.Key, b.position.Key))
 	})
 	passed := new(wire.PassedLeases)
 	size := 0
@@ -30,8 +30,8 @@ func (t *Table) Pass() []byte {
 			break
 		}
 		passed.Leases = append(passed.Leases, &wire.PassedLeases_Lease{
-			Type: l.jobType, Since: l.place.Since, Job: l.place.Key, Left: left, Worker: l.worker, Holder: l.holder, Fetch: l.fetch, Process: l.process,
-			Priority: l.place.Priority, Group: l.place.Group,
+			Type: l.jobType, Since: l.position.Since, Job: l.position.Key, Left: left, Worker: l.worker, Holder: l.holder, Fetch: l.fetch, Process: l.process,
+			Priority: l.position.Priority, Group: l.position.Group,
 		})
 	}
 	return wire.Marshal(passed)
@@ -44,14 +44,14 @@ func (j *Leaser) Take(encoded []byte) {
 		return
 	}
 	for _, l := range passed.Leases {
-		place := shard.JobPosition{Since: l.Since, Key: l.Job}
-		until, changed := j.leases.changedUnheld[place]
-		place.JobLine = shard.JobLine{Priority: l.Priority, Group: l.Group}
+		position := shard.JobPosition{Since: l.Since, Key: l.Job}
+		until, changed := j.leases.changedUnheld[position]
+		position.JobLine = shard.JobLine{Priority: l.Priority, Group: l.Group}
 		if !changed {
 			until = j.Runtime.Now() + time.Duration(l.Left)*time.Millisecond
 		}
 		if until > j.Runtime.Now() && j.leases.admits(l.Type, l.Process) {
-			j.leases.put(lease{l.Type, place, until, l.Worker, l.Holder, l.Fetch, l.Process})
+			j.leases.put(lease{l.Type, position, until, l.Worker, l.Holder, l.Fetch, l.Process})
 			j.nextExpiry = min(j.nextExpiry, until)
 		}
 	}
@@ -60,13 +60,13 @@ func (j *Leaser) Take(encoded []byte) {
 }
 
 // noteChange remembers that the log has ended or renewed a lease, which the former leader may yet pass on as it was.
-func (t *Table) noteChange(place shard.JobPosition, until time.Duration) {
-	place.JobLine = shard.JobLine{} // The line may change in between.
-	if _, known := t.changedUnheld[place]; !known && t.holds(place) {
+func (t *Table) noteChange(position shard.JobPosition, until time.Duration) {
+	position.JobLine = shard.JobLine{} // The line may change in between.
+	if _, known := t.changedUnheld[position]; !known && t.holds(position) {
 		return
 	}
 	if len(t.changedUnheld) == maxChangedUnheld {
 		clear(t.changedUnheld)
 	}
-	t.changedUnheld[place] = until
+	t.changedUnheld[position] = until
 }

@@ -80,11 +80,11 @@ func (c *queueCounter) takeTurn(jobType string, q *jobQueue) int {
 		count.oldest = max(count.oldest, q.from.Since)
 	}
 	rows := 0
-	c.leader.Shard.Jobs(jobType, count.cursor, func(place shard.JobPosition, _ uint64) bool {
-		count.cursor = place
+	c.leader.Shard.Jobs(jobType, count.cursor, func(position shard.JobPosition, _ uint64) bool {
+		count.cursor = position
 		rows++
-		if _, leased := c.leader.leases.byJob[place.Key]; !leased && rows <= rowsPerTurn {
-			count.oldest = min(cmp.Or(count.oldest, place.Since), place.Since)
+		if _, leased := c.leader.leases.byJob[position.Key]; !leased && rows <= rowsPerTurn {
+			count.oldest = min(cmp.Or(count.oldest, position.Since), position.Since)
 			count.soFar++
 		}
 		return rows <= rowsPerTurn

@@ -20,9 +20,9 @@ const (
 
 // A lease reserves a job for one worker until a time on the runtime's clock.
 type lease struct {
-	jobType string
-	place   shard.JobPosition
-	until   time.Duration
+	jobType  string
+	position shard.JobPosition
+	until    time.Duration
 	// worker is the name that it gave, if any. It is empty too for a lease that a renewal has restored.
 	worker string
 	// holder names the job stream that has the job, if any.
@@ -94,10 +94,10 @@ func (t *Table) of(job uint64) (_ lease, leased bool) {
 	return t.unpack(job, p), true
 }
 
-// holds reports whether the job at a place is leased.
-func (t *Table) holds(place shard.JobPosition) bool {
-	p, leased := t.byJob[place.Key]
-	return leased && p.since == place.Since
+// holds reports whether the job at a position is leased.
+func (t *Table) holds(position shard.JobPosition) bool {
+	p, leased := t.byJob[position.Key]
+	return leased && p.since == position.Since
 }
 
 // all yields the leases in no order.
@@ -111,7 +111,7 @@ func (t *Table) all(yield func(lease) bool) {
 
 // put adds a lease, or replaces that of the same job.
 func (t *Table) put(l lease) {
-	t.remove(l.place.Key)
+	t.remove(l.position.Key)
 	terms := leaseTerms{l.jobType, l.worker, l.holder, l.process}
 	number, known := t.numbers[terms]
 	if !known {
@@ -121,15 +121,15 @@ func (t *Table) put(l lease) {
 		t.terms[number] = &sharedTerms{leaseTerms: terms}
 	}
 	t.terms[number].leases++
-	t.byJob[l.place.Key] = packedLease{l.place.Since, l.until, l.fetch, number}
-	if l.place.JobLine != (shard.JobLine{}) {
-		t.lines[l.place.Key] = l.place.JobLine
+	t.byJob[l.position.Key] = packedLease{l.position.Since, l.until, l.fetch, number}
+	if l.position.JobLine != (shard.JobLine{}) {
+		t.lines[l.position.Key] = l.position.JobLine
 	}
 	t.ofType[l.jobType]++
 	t.ofProcess[l.process]++
 }
 
-// move follows a job to its new place, so that it is offered there when its lease ends.
+// move follows a job to its new position, so that it is offered there when its lease ends.
 func (t *Table) move(to shard.JobPosition) {
 	if t.holds(to) {
 		t.lines[to.Key] = to.JobLine

@@ -10,8 +10,9 @@ import (
 
 // Direct replies.
 //
-// The problem: the reply to a publication waits until a delivery attempt succeeds, and that to a request which opens a wait until the
-// correlation buffer has answered. So the request, the envelope, its ack and the reply each cross the mesh, which takes longer the larger the cluster is.
+// The problem: the reply to a publication waits until a delivery attempt succeeds, and that to a request which opens a wait
+// until the correlation buffer has answered. So the request, the envelope, its ack and the reply each cross the mesh, which
+// takes longer the larger the cluster is.
 //
 // The invariant: a direct reply answers a request only once its consequences are in place. The first shard learns of that later than
 // the client does, as it also would if its leader died between sending the reply and logging the ack.
@@ -23,8 +24,9 @@ import (
 //  3. If that is the ack which the second leader gives, it also sends the response to the caller's node.
 //  4. The first leader replies as usual, and the caller takes whichever comes first. So a direct reply may be left out at any step.
 //
-// A delivery attempt that has succeeded and is settled stays so. But a late copy of an update can find nothing owed because its wait has meanwhile taken
-// the message, whose run has joined the barrier. So step 3 is left out if the wait may have answered a delivery attempt.
+// A delivery attempt that has succeeded and is settled stays so. But a late copy of an update can find nothing owed because
+// its wait has meanwhile taken the message, whose run has joined the barrier. So step 3 is left out if the wait may have
+// answered a delivery attempt.
 
 // isPlain reports whether an ack says only that a delivery attempt has succeeded, or that a wait is owed nothing.
 func isPlain(m *record.Envelope, ack *record.Ack) bool {
