@@ -149,7 +149,7 @@ func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, go
 	})
 }
 
-// dissentOf returns an error unless a canvass lets the catalog go on.
+// dissentOf returns an error unless a version poll lets the catalog go on.
 func dissentOf(silent, differing, givenUp []uint64) error {
 	if unnamed := slices.DeleteFunc(slices.Clone(silent), func(node uint64) bool { return slices.Contains(givenUp, node) }); len(unnamed) > 0 {
 		return fmt.Errorf("nodes %v do not answer, and may have changes that the catalog has lost: "+

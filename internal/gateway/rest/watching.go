@@ -11,7 +11,7 @@ import (
 const (
 	journalPath = "/api/v1/instances/{key}/journal"
 	eventsType  = "text/event-stream"
-	// heartbeat is the longest silence of a stream, in milliseconds. It is shorter than the patience of proxies.
+	// heartbeat is the longest silence of a stream, in milliseconds. It is shorter than the idle timeout of proxies.
 	heartbeat = 15_000
 )
 
