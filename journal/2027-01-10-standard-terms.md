@@ -19,6 +19,7 @@ halls, doors, vouchers, rehearsals and elders. We had [renamed once before](READ
 
 Names in the API, flags, metrics and stored files stay, such as `setbacks`, `millrace_shortcuts_total` and the file `receipt`.
 We kept *wait*, which is BPMN's wait state, *flow*, which is the term in fair queueing, and *in doubt*, as in transactions.
+An *extension* of a time to live did not become a renewal, since that already means a repeated publication.
 
 ## Old and new terms
 
@@ -34,11 +35,11 @@ Older entries keep the old words. The test does not guard those in italics.
 | canvass | version poll |
 | carriage | retained rows |
 | *cause*, *past*, *origin*, *meeting* | causal context, causal history, token context, join point |
+| *census*; *crowd* of timers; *rota* | queue counter; hot spot; round robin |
 | door | load shedder; entry point, in tests |
 | doubt | clock uncertainty; suspicion of a leader; delivery check, after a loss |
 | early write | out-of-order write |
 | elder | older relative |
-| *extension* | TTL renewal |
 | family; *tree of calls* | call tree; call hierarchy |
 | farewell, parting | shutdown |
 | foresight, foreseen, rehearsal | cost estimator, predicted, dry run |
@@ -48,9 +49,11 @@ Older entries keep the old words. The test does not guard those in italics.
 | impatient | preempting (an input); fail-fast (a call) |
 | mailbox | correlation buffer |
 | *offer* | delivery attempt |
+| *overtaken*; *loan* | shadowing; transient variables |
 | patience | timeout |
 | *place* | connection slot; reservation, at a correlation buffer; position, in an order |
 | *pulse* | keepalive check |
+| *recall*; *taking* | reconciliation, or recovery of ids; delivery record |
 | receipt; lasting receipt | commit record (the log), ack (an envelope), dedup record (an instance); external commit record |
 | setback | rollback |
 | shortcut | direct reply |
