@@ -216,7 +216,11 @@ func (d endpoint) finishAll() {
 
 func (d endpoint) satisfy(key rest.Key, i rest.Instance) {
 	if i.State == "SUSPENDED" {
-		d.must(post(nil, "/v2/process-instances/%d/resumption", key))
+		// A batch operation that is still running may resume it first.
+		if reply := d.send(post(nil, "/v2/process-instances/%d/resumption", key)); reply.status >= 300 {
+			require.Equal(d.t, 409, reply.status, "%s", reply.body)
+			require.Greater(d.t, d.instance(key).JournalVersion, i.JournalVersion, "%s", reply.body)
+		}
 		return
 	}
 	for _, w := range i.Waits {
