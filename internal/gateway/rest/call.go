@@ -133,6 +133,7 @@ func (b admittedBody) Read(p []byte) (int, error) {
 // decode reads the JSON body, which may be empty, into body.
 func (c *call) decode(body any) {
 	data, err := c.readJSON()
+	data = bytes.TrimPrefix(data, []byte("\uFEFF")) // Windows PowerShell saves files with this byte order mark.
 	switch {
 	case err != nil:
 		c.unreadable(err)

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
@@ -17,6 +19,27 @@ func TestAModelInUTF16DeploysLikeACleanOne(t *testing.T) {
 	sources, err := Parse([]*api.Resource{{Name: "p.bpmn", Content: saved}})
 	require.NoError(t, err)
 	require.Equal(t, clean, sources[0].Xml)
+}
+
+func TestAModelIsStoredInUTF8WhateverItDeclares(t *testing.T) {
+	file := func(declared string) []byte {
+		return []byte(`<?xml version="1.0" encoding="` + declared + `"?><definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL">
+			<process id="p" name="Prüfung" isExecutable="true"><startEvent id="s"/></process></definitions>`)
+	}
+	for declared, codec := range map[string]encoding.Encoding{
+		"UTF-16": unicode.UTF16(unicode.BigEndian, unicode.UseBOM), "ISO-8859-1": charmap.ISO8859_1, "windows-1252": charmap.Windows1252, "IBM866x": nil,
+	} {
+		if codec == nil {
+			_, err := Parse([]*api.Resource{{Name: "p.bpmn", Content: file(declared)}})
+			require.ErrorContains(t, err, `"IBM866x": save the file as UTF-8`)
+			continue
+		}
+		saved, err := codec.NewEncoder().Bytes(file(declared))
+		require.NoError(t, err)
+		sources, err := Parse([]*api.Resource{{Name: "p.bpmn", Content: saved}})
+		require.NoError(t, err, declared)
+		require.Equal(t, string(file("UTF-8")), string(sources[0].Xml), declared)
+	}
 }
 
 func TestAFileWithAnotherKindsNameIsToldSo(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -38,8 +39,11 @@ type keySet struct {
 	verified map[digest]grant
 }
 
-// parseKeys passes over the keys that it cannot read, which may be of a kind that no token here uses.
-func parseKeys(document []byte) (*keySet, error) {
+// certificateMembers describe a key's certificate. No signature needs them, and some providers publish malformed ones.
+var certificateMembers = []string{"x5c", "x5t", "x5t#S256", "x5u"}
+
+// parseKeys logs and passes over the keys that it cannot read, which may be of a kind that no token here uses.
+func parseKeys(document []byte, logger *slog.Logger) (*keySet, error) {
 	var listed struct{ Keys []json.RawMessage }
 	if err := json.Unmarshal(document, &listed); err != nil {
 		return nil, err
@@ -49,8 +53,16 @@ func parseKeys(document []byte) (*keySet, error) {
 	}
 	set := &keySet{document: string(document)}
 	for _, text := range listed.Keys {
+		var members map[string]any
+		_ = json.Unmarshal(text, &members) // What is no object fails below.
+		for _, name := range certificateMembers {
+			delete(members, name)
+		}
+		text, _ = json.Marshal(members)
 		var key jose.JSONWebKey
-		if json.Unmarshal(text, &key) == nil {
+		if err := key.UnmarshalJSON(text); err != nil {
+			logger.Warn("cannot read a key of the OIDC provider, so the tokens that it signs will be refused", "kid", members["kid"], "error", err)
+		} else {
 			set.keys = append(set.keys, key)
 		}
 	}
@@ -174,7 +186,7 @@ func (p *provider) fetchKeys() error {
 	if err != nil || string(document) == p.keys.Load().document {
 		return err
 	}
-	keys, err := parseKeys(document)
+	keys, err := parseKeys(document, p.logger)
 	if err == nil {
 		p.keys.Store(keys)
 	}

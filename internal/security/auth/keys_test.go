@@ -1,7 +1,9 @@
 package auth
 
 import (
+	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,12 +14,22 @@ import (
 
 // The keys are fetched each minute, so one such answer would otherwise end every open call.
 func TestAnAnswerWithoutAListOfKeysWithdrawsNone(t *testing.T) {
-	_, err := parseKeys([]byte(`{"error":"down for maintenance"}`))
+	_, err := parseKeys([]byte(`{"error":"down for maintenance"}`), slog.Default())
 	require.Error(t, err)
 
-	none, err := parseKeys([]byte(`{"keys":[]}`))
+	none, err := parseKeys([]byte(`{"keys":[]}`), slog.Default())
 	require.NoError(t, err)
 	require.Empty(t, none.keys)
+}
+
+func TestAKeyCountsDespiteItsCertificateAndAnUnreadableOneIsLogged(t *testing.T) {
+	var log strings.Builder
+	set, err := parseKeys([]byte(`{"keys":[7, {"kid":"broken","kty":"RSA"},
+		{"kid":"odd","kty":"RSA","e":"AQAB","n":"sXch","x5t":"2jmj7l5rSw0yVb_vlWAYkK_YBwk=","x5c":["?"]}]}`), slog.New(slog.NewTextHandler(&log, nil)))
+	require.NoError(t, err)
+	require.Len(t, set.keys, 1)
+	require.Equal(t, "odd", set.keys[0].KeyID)
+	require.Contains(t, log.String(), "kid=broken")
 }
 
 func judgeFor(t *testing.T) (p *authtest.Provider, judge func(string) string, reader func() string) {

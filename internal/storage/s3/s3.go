@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"io/fs"
@@ -35,7 +36,7 @@ type place struct {
 
 // At returns the place that a name such as s3://bucket/prefix stands for. It sends no request.
 //
-// It reads the variables that Amazon's tools do: AWS_ENDPOINT_URL, AWS_REGION, and those of the credentials.
+// It reads the variables that Amazon's tools do: AWS_ENDPOINT_URL, AWS_REGION or AWS_DEFAULT_REGION, AWS_CA_BUNDLE, and those of the credentials.
 // Without the latter it tries the file of credentials, and then the role of the machine or the pod.
 func At(name string) (backup.Place, error) {
 	p, err := placeAt(name)
@@ -55,14 +56,41 @@ func placeAt(name string) (place, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
 		return place{}, fmt.Errorf("AWS_ENDPOINT_URL is %q: give a URL such as https://storage.example.com", address)
 	}
+	if strings.Trim(endpoint.Path, "/") != "" {
+		return place{}, fmt.Errorf("AWS_ENDPOINT_URL is %q, but storage under a path is not supported: give a URL that ends with the host", address)
+	}
+	transport, err := trusting(os.Getenv("AWS_CA_BUNDLE"))
+	if err != nil {
+		return place{}, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
+	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: transport,
 		Creds: credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
 	})
 	if err != nil {
 		return place{}, fmt.Errorf("%s: %w", name, err)
 	}
 	return place{*client, bucket, strings.Trim(prefix, "/")}, nil
+}
+
+// trusting returns a transport that trusts only the certificates in a file. Without a file it returns nil, for the default one.
+func trusting(bundle string) (http.RoundTripper, error) {
+	if bundle == "" {
+		return nil, nil
+	}
+	certificates, err := os.ReadFile(bundle)
+	if err != nil {
+		return nil, err
+	}
+	transport, err := minio.DefaultTransport(true)
+	if err != nil {
+		return nil, err
+	}
+	transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+	if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("%s has no certificate in PEM", bundle)
+	}
+	return transport, nil
 }
 
 func (p place) Sub(name string) backup.Place { return place{p.client, p.bucket, p.key(name)} }
