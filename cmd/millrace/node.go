@@ -74,7 +74,6 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.LeaderZone, "leader-zone", "", "the zone whose nodes lead the shards while they are fit to, the same on every node (default: all zones share the leads)")
 	f.Duration(api.DedupWindow.Name, api.DedupWindow.Default, "how long request ids are remembered"+onlyAtFounding)
 	f.Duration(api.Retention.Name, api.Retention.Default, "how long ended instances are kept"+onlyAtFounding)
-	f.DurationVar(&c.FenceAfter, "fence-after", 0, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; it then counts again only once both have been up; 0 means never")
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
 	f.IntVar(&c.Cores, "cores", 0, "how many cores the node is to use, which decides its share of the shards (default: all that it may run on, up to its container's limit and one for each 512MiB of --memory)")
 	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of its share of the machine's or container's memory, at most 2GiB a core)")
@@ -123,6 +122,9 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.DurationVar(&c.KeepLogFor, "test-keep-log-for", 0, "for tests: how long the log is kept for a node that is away")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")
+	// An upgrade passes the same command line to the earlier program, which has this flag.
+	f.Duration("fence-after", 0, "")
+	_ = f.MarkDeprecated("fence-after", "and has no effect: use --arbiter or --trust-state-dir")
 	_ = f.MarkHidden("test-freeze-file")
 	_ = f.MarkHidden("test-lanes")
 	_ = f.MarkHidden("test-log-spare")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -103,7 +104,7 @@ func (m *nemesis) twoBad(t []*node) (string, func()) {
 	}
 }
 
-// fenced keeps one replica away for longer than -fence. Then the others reboot, lose a disk or go away
+// fenced keeps one replica away, and stops a second as planned, which leaves a fence. Then the others reboot, lose a disk or go away
 // while it returns, in a random order. At most one disk is bad, and it is put back if the shard waits for it.
 func (m *nemesis) fenced(t []*node) (string, func()) {
 	m.r.Shuffle(3, func(a, b int) { t[a], t[b] = t[b], t[a] })
@@ -123,10 +124,12 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 		heal := m.cut(ways([]*node{a}, m.nodes, true))
 		back, what = func() { heal("reset") }, "cut off"
 	}
-	time.Sleep(*fence + m.between(-0.5, 3))
+	time.Sleep(m.between(0, 3))
 	if !early {
 		m.photograph(b)
 	}
+	m.stop(b, syscall.SIGTERM)
+	m.start(b, "restart")
 	heal := func(string) {}
 	steps := []func() string{
 		func() string { back(); return "it returns" },

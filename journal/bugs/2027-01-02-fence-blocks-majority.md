@@ -50,3 +50,7 @@ So promise 1 or 2 must give way, and the proof does not say which. Only 2 is in 
 The fence stays because promise 1 is released, and every replacement of a pod during an outage relies on it. The wait that it causes takes one more fault, and ends when A is up for a moment. `--trust-state-dir` gives up part of promise 3, and ends both waits.
 
 **The independent check of the proofs at 45e0d0f3** read the argument when it had only the last two histories, and found it valid as a trade-off only.
+
+## Since then
+
+`--fence-after` [has no effect any more](2027-01-10-fence-hides-spare-machine.md), so only the planned stop is left. `TestAPlannedStopLeavesNoFenceBehind` is its expected failure. A shard with an [arbiter](../2027-01-10-arbiter.md) has no fences.

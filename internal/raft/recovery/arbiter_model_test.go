@@ -159,8 +159,10 @@ func (q *quartet) fail(format string, args ...any) {
 	}
 }
 
-func (q *quartet) loseLog(i int) {
-	q.parties[i].durable.Disk = Lost
+func (q *quartet) supersede(i int, latest Incarnation) {
+	p := &q.parties[i]
+	p.machine.OnSuperseded(p.run, latest)
+	p.durable = p.machine.Durable()
 	q.start(i)
 }
 
@@ -188,10 +190,10 @@ func (q *quartet) probe(i int, probe Probe) {
 	j := int(probe.To - 1)
 	q.send(i, j, "probe", func() {
 		peer := &q.parties[j]
-		report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(Quiet))
+		report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), absent(false))
 		q.send(j, i, fmt.Sprint("report ", report.Log), func() {
 			if asker.machine.MayRun() && asker.machine.Superseded(report) {
-				q.loseLog(i)
+				q.supersede(i, report.Yours)
 			} else {
 				asker.machine.OnReport(nodeID(j), report, asker.describeLog())
 			}
@@ -201,8 +203,8 @@ func (q *quartet) probe(i int, probe Probe) {
 
 func (q *quartet) takeTestimony(i int, question Question, testimony Testimony) {
 	p := &q.parties[i]
-	if p.machine.MayRun() && p.machine.HearOf(testimony.Note.Incarnations) {
-		q.loseLog(i)
+	if latest, superseded := p.machine.HearOf(testimony.Note.Incarnations); superseded && p.machine.MayRun() {
+		q.supersede(i, latest)
 		return
 	}
 	if q.mistake == incarnationIsKept && !p.machine.MayRun() {

@@ -30,13 +30,14 @@ func (m *Machine) Incarnations() (all Incarnations) {
 	return all
 }
 
-// HearOf notes the incarnations of its peers that the arbiter knows. It reports whether the replica's own is outdated.
-// If it is running, the caller must then call OnLogLoss.
-func (m *Machine) HearOf(all Incarnations) (superseded bool) {
+// HearOf notes the incarnations of its peers that the arbiter knows. It returns the arbiter's of this replica, and reports whether
+// that supersedes the replica's own. If it is running, the caller must then call OnSuperseded.
+func (m *Machine) HearOf(all Incarnations) (latest Incarnation, superseded bool) {
 	for _, p := range m.allPeers() {
 		m.Admits(p.id, all[m.rank(p.id)])
 	}
-	return m.Superseded(Report{Yours: all[m.rank(m.self)]})
+	latest = all[m.rank(m.self)]
+	return latest, m.Superseded(Report{Yours: latest})
 }
 
 func (m *Machine) rank(id uint64) (rank int) {
@@ -67,8 +68,8 @@ func (m *Machine) Question(hasLeader bool) (q Question, ask bool) {
 
 // OnTestimony takes the arbiter's answer. log is the replica's own.
 func (m *Machine) OnTestimony(q Question, t Testimony, log Log) {
-	if m.HearOf(t.Note.Incarnations) {
-		m.OnLogLoss(m.nonce)
+	if latest, superseded := m.HearOf(t.Note.Incarnations); superseded {
+		m.OnSuperseded(m.nonce, latest)
 	}
 	current, asks := m.Question(false)
 	if !asks || q != current || !t.Witness && (!t.Intact || m.durable.Disk == Lost) {

@@ -1,45 +1,30 @@
 package recovery
 
-// # Recovering beside an absent peer
+// # A planned stop beside an absent peer
 //
 // A replica B that reboots needs an answer from C only because B and C may have formed a quorum
-// without A. If C is dead, B would wait for ever. So when C has long been absent, B promises A
-// not to form a quorum with C: it fences C off. From then on, whatever B acknowledges is on A
-// too, and after a reboot A's answer is enough.
+// without A. So if C does not answer when B is told to stop, B promises A not to form a quorum with C:
+// it fences C off. From then on, whatever B acknowledges is on A too, and after a reboot A's answer is enough.
 //
 // The invariant is that while A holds B's promise, B passes no Raft message to or from C.
 //
-//  1. A asks B for the fence. B grants it if C is absent for B as well, and stores that first.
+//  1. B offers the fence, and A asks for it. B stores it before it answers.
 //  2. A keeps the promise in memory only, so that no older copy of A's disk can bring it back.
 //  3. If B recovers, A tells it of the promise, since B's disk may be from before it.
-//  4. When B hears from C again, it asks A to drop the promise. Only then does it lift the fence.
+//  4. As soon as B runs again, it asks A to drop the promise. Only then does it lift the fence.
 //
 // A's requests carry a challenge, which A changes in steps 3 and 4. So a grant that was delayed
 // in the network cannot give A a promise that B no longer keeps.
 //
-// The price is that a long-absent C needs A to be up for a moment before it can form a quorum with B.
-// No protocol among the three can avoid that: A cannot tell a B that has only rebooted from one that
-// has meanwhile worked with C and then been restored from a copy.
+// The promise also lets B run on another machine under an incarnation that only A knows. The disk that it leaves behind
+// still matches its mark, but has the fence. So a replica with a fence is no witness, and only a holder that has
+// recovered, and so knows B's latest incarnation, can release it.
 //
-// # A planned stop
-//
-// The mark may not outlive a stop, as when a pod is replaced. So if C does not answer when B is told to stop, B offers
-// the fence, and A asks for it. Once B is back and Verified, it asks for its release without waiting for C.
+// The price is that B needs A to be up for a moment, with its disk, before it can form a quorum with C.
+// No protocol among the three can avoid that; see journal/bugs/2027-01-02-fence-blocks-majority.md.
 
-// Contact says how lately a peer has been heard from.
-type Contact uint8
-
-const (
-	// Quiet is any silence that is too short to count as absence.
-	Quiet Contact = iota
-	// InTouch says that the peer has just been heard from.
-	InTouch
-	// Absent says that the peer has been silent for long enough to be fenced off.
-	Absent
-)
-
-// Contacts tells how lately each peer has been heard from.
-type Contacts func(peer uint64) Contact
+// Absent tells whether a peer is to be fenced off, if the other one asks for that.
+type Absent func(peer uint64) bool
 
 // A promise is a peer's fence, as the replica that relies on it knows it.
 type promise struct {
@@ -70,25 +55,13 @@ func (p *promise) describe(report *Report) {
 // Fences reports whether Raft's messages to and from a peer must be dropped.
 func (m *Machine) Fences(peer uint64) bool { return m.durable.Fenced == peer }
 
-// FenceProbes returns the questions about fences to send now. The caller sends them again at each tick.
-func (m *Machine) FenceProbes(contacts Contacts) []Probe {
-	if m.peerCount != maxPeers || !m.MayRun() {
+// SeekRelease has a replica that runs ask to be freed of its fence, if it has one. The caller sends the question again at each tick.
+func (m *Machine) SeekRelease() []Probe {
+	if m.durable.Fenced == 0 || !m.MayRun() {
 		return nil
 	}
-	var probes []Probe
-	for _, p := range m.allPeers() {
-		third := m.third(p.id).id
-		if m.Fences(third) && contacts(third) == InTouch {
-			m.releasing = true
-		}
-		switch {
-		case m.Fences(third) && m.releasing:
-			probes = append(probes, Probe{To: p.id, Purpose: ReleaseFence, Nonce: m.nonce + m.releases, Own: m.durable.Own})
-		case m.phase == Verified && !p.promise.held && (m.Fences(third) || contacts(third) == Absent):
-			probes = append(probes, m.FenceRequest(p.id))
-		}
-	}
-	return probes
+	m.releasing = true
+	return []Probe{{To: m.third(m.durable.Fenced).id, Purpose: ReleaseFence, Nonce: m.nonce + m.releases, Own: m.durable.Own}}
 }
 
 // FenceRequest returns the question that asks a peer for its fence.
@@ -96,15 +69,12 @@ func (m *Machine) FenceRequest(peer uint64) Probe {
 	return Probe{To: peer, Purpose: RequestFence, Nonce: m.nonce + m.peer(peer).promise.challenge, Own: m.durable.Own}
 }
 
-// SeekRelease has the replica ask to be freed of its fence, if it has one, although the third replica is still away.
-func (m *Machine) SeekRelease() { m.releasing = m.durable.Fenced != 0 }
-
-func (m *Machine) grantFence(to *peer, contacts Contacts) bool {
+func (m *Machine) grantFence(to *peer, absent Absent) bool {
 	if m.peerCount != maxPeers || m.phase != Verified || m.releasing {
 		return false
 	}
 	third := m.third(to.id).id
-	if m.durable.Fenced == 0 && contacts(third) == Absent {
+	if m.durable.Fenced == 0 && absent(third) {
 		m.durable.Fenced = third
 	}
 	return m.Fences(third)
@@ -118,7 +88,7 @@ func (m *Machine) onFenceGranted(by *peer, report Report) {
 }
 
 func (m *Machine) onFenceReleased(by *peer, report Report) {
-	if m.releasing && !m.Fences(by.id) && report.Nonce == m.nonce+m.releases {
+	if m.releasing && !report.HoldsFence && !m.Fences(by.id) && report.Nonce == m.nonce+m.releases {
 		m.liftFence()
 	}
 }

@@ -15,14 +15,22 @@ package recovery
 //     testimony from it, and tells the sender, whose disk then counts as Lost.
 //
 // Each answer also has what its sender knows of the third replica, which a wiped replica so learns again.
+// It may have confirmed a claim just before it was wiped, and may ask before the other peer has the claim. So step 2 has
+// two rounds. The peers store a provisional incarnation, and only when both have it are they asked to store the final one.
 
-// An Incarnation names the time in which a replica ran under one high-water mark. Its upper half counts
-// the marks before that one, and its lower half is the mark's id. So a later incarnation is greater.
+// An Incarnation names the time in which a replica ran under one high-water mark. Its upper half grows with each
+// claim and is odd in a provisional one, and its lower half is the mark's id. So a later incarnation is greater.
 type Incarnation uint64
+
+// claimStep is one in the upper half.
+const claimStep = 1 << 32
 
 func (i Incarnation) mark() uint32 { return uint32(i) }
 
-func (i Incarnation) next(mark uint32) Incarnation { return (i>>32+1)<<32 | Incarnation(mark) }
+func (i Incarnation) isProvisional() bool { return i&claimStep != 0 }
+
+// next returns an incarnation under a mark, such that it and its provisional form are later than i.
+func (i Incarnation) next(mark uint32) Incarnation { return (((i>>32+1)|1)+1)<<32 | Incarnation(mark) }
 
 // Admits notes the incarnation from which a peer has sent something, and reports whether no later one is known.
 func (m *Machine) Admits(peer uint64, sender Incarnation) bool {
@@ -40,9 +48,16 @@ func (m *Machine) Admits(peer uint64, sender Incarnation) bool {
 }
 
 // Superseded reports whether an answer shows that the replica has run on another disk since it was on this one.
-// If the replica is running, the caller must then call OnLogLoss.
+// If the replica is running, the caller must then call OnSuperseded.
 func (m *Machine) Superseded(report Report) bool {
 	return report.Yours > m.durable.Own && (m.durable.Disk != Lost || m.MayRun() || m.hadFloor)
+}
+
+// OnSuperseded is OnLogLoss for a replica that has heard of a later incarnation of itself. It keeps that, because the
+// party that knows of it may not be among those with which the replica recovers.
+func (m *Machine) OnSuperseded(nonce uint64, latest Incarnation) {
+	m.OnLogLoss(nonce)
+	m.durable.Own = max(m.durable.Own, latest)
 }
 
 // claimIncarnation takes the incarnation that goes with the replica's mark, and reports whether its peers know it.
@@ -52,11 +67,13 @@ func (m *Machine) claimIncarnation() bool {
 		m.durable.Own = Incarnation(m.mark)
 		return true
 	}
-	for _, p := range m.allPeers() {
-		m.durable.Own = max(m.durable.Own, p.knows)
+	own := &m.durable.Own
+	*own = max(*own, m.peers[0].knows, m.peers[1].knows)
+	if own.mark() != m.mark {
+		*own = own.next(m.mark) - claimStep
 	}
-	if m.durable.Own.mark() != m.mark {
-		m.durable.Own = m.durable.Own.next(m.mark)
+	if own.isProvisional() && (m.lossAccepted || len(m.uninformedPeers()) == 0) {
+		*own += claimStep
 	}
 	return m.lossAccepted || len(m.uninformedPeers()) == 0
 }

@@ -247,7 +247,7 @@ func (m *Machine) Probes(hasLeader bool) []Probe {
 
 // OnProbe returns the answer to a peer's probe. The caller must sync its log, including any
 // entries that Raft has sent and not yet stored, and then send the answer with Report.WithLog.
-func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) Report {
+func (m *Machine) OnProbe(from uint64, probe Probe, log Log, absent Absent) Report {
 	p := m.peer(from)
 	current := m.Admits(from, probe.Own)
 	at := m.indexOf(from)
@@ -262,16 +262,21 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) 
 		report.Waives = p.question.ask(probe.Nonce)
 		p.promise.attest(&report)
 	case probe.Purpose == RequestFence && current:
-		report.Fences = m.grantFence(p, contacts)
-	case probe.Purpose == ReleaseFence && current:
+		report.Fences = m.grantFence(p, absent)
+	case probe.Purpose == ReleaseFence && current && m.MayRun():
 		p.promise.drop()
+	case probe.Purpose == ReleaseFence:
+		report.HoldsFence = true
 	case probe.Purpose == OfferFence:
 		p.promise.describe(&report)
 	}
 	return report
 }
 
-func (m *Machine) isWitness() bool { return m.proven || m.MayRun() || m.hadFloor }
+// isWitness is false on a disk with a fence, because the node may have run on another machine since; see fence.go.
+func (m *Machine) isWitness() bool {
+	return (m.proven || m.MayRun() || m.hadFloor) && m.durable.Fenced == 0
+}
 
 // OnReport takes a peer's answer. log is the replica's own.
 func (m *Machine) OnReport(from uint64, report Report, log Log) {
@@ -279,7 +284,7 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 		if m.MayRun() {
 			panic(fmt.Sprintf("recovery: incarnation %#x goes on running, although node %d knows of %#x", m.durable.Own, from, report.Yours))
 		}
-		m.OnLogLoss(m.nonce)
+		m.OnSuperseded(m.nonce, report.Yours)
 	}
 	p := m.peer(from)
 	if m.peerCount == maxPeers {

@@ -98,7 +98,7 @@ type world struct {
 	delayed     delayedReport
 	left        budget
 	// mayWait says that a disk has been bad while another was bad too, or had not been verified since
-	// a reboot. The group may then wait for an operator.
+	// a reboot, or had a fence that only the first can release. The group may then wait for an operator.
 	mayWait   bool
 	attesting attesting
 	// commitsEarly breaks the rule that acknowledgements wait for commit records.
@@ -205,19 +205,20 @@ func (w *world) loseMark(i int) {
 func (w *world) noteOverlap() {
 	for i, n := range w.nodes {
 		for j, other := range w.nodes {
-			w.mayWait = w.mayWait || i != j && n.harm != unharmed && (other.harm != unharmed || other.rebooted)
+			needsRelease := other.disk.durable.Fenced != 0 && other.disk.durable.Fenced != nodeID(i)
+			w.mayWait = w.mayWait || i != j && n.harm != unharmed && (other.harm != unharmed || other.rebooted || needsRelease)
 		}
 	}
 }
 
-func always(contact Contact) Contacts { return func(uint64) Contact { return contact } }
+func absent(isAbsent bool) Absent { return func(uint64) bool { return isAbsent } }
 
 // ask has node i send one probe. The answer arrives at once, or is delayed.
-func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
+func (w *world) ask(i int, probe Probe, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
 	peer.disk.unrecorded = false
-	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
+	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), absent(true))
 	peer.save()
 	if delay {
 		w.delayed = delayedReport{int8(j), int8(i), report}
@@ -229,7 +230,8 @@ func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 func (w *world) deliver(from, to int, report Report) {
 	n := &w.nodes[to]
 	if n.machine.MayRun() && n.machine.Superseded(report) {
-		n.disk.durable.Disk = Lost
+		n.machine.OnSuperseded(0, report.Yours)
+		n.disk.durable = n.machine.Durable()
 		w.start(to, false)
 		return
 	}
@@ -254,7 +256,7 @@ func (w *world) rebuff(i, j int) bool {
 	if !sender.MayRun() || receiver.Admits(nodeID(i), sender.durable.Own) {
 		return false
 	}
-	w.ask(i, Probe{To: nodeID(j)}, Quiet, false)
+	w.ask(i, Probe{To: nodeID(j)}, false)
 	return true
 }
 
@@ -509,29 +511,36 @@ func pairSteps(i, j int) []step {
 		{name("is rebuffed by"), func(w *world) (bool, error) { return w.rebuff(i, j), nil }},
 	}
 	for _, delay := range []bool{false, true} {
-		probe := func(what string, purpose Purpose, contact Contact) step {
+		probe := func(what string, purpose Purpose) step {
 			return step{name(fmt.Sprintf("%s (delayed: %t)", what, delay)), func(w *world) (bool, error) {
 				if delay && (w.delayed.from != noNode || !spend(&w.left.delays)) || purpose == RequestFence && !spend(&w.left.fences) {
 					return false, nil
 				}
-				return w.probe(i, j, purpose, contact, delay), nil
+				return w.probe(i, j, purpose, delay), nil
 			}}
 		}
-		steps = append(steps, probe("probes", Recover, Quiet), probe("asks for a fence from", RequestFence, Absent), probe("asks for release from", ReleaseFence, InTouch))
+		steps = append(steps, probe("probes", Recover), probe("asks for a fence from", RequestFence), probe("asks for release from", ReleaseFence))
 	}
 	return steps
 }
 
 // probe sends what node i wants to send to node j for some purpose, if anything.
-func (w *world) probe(i, j int, purpose Purpose, contact Contact, delay bool) bool {
+func (w *world) probe(i, j int, purpose Purpose, delay bool) bool {
 	m := &w.nodes[i].machine
-	for _, probe := range append(m.Probes(false), m.FenceProbes(always(contact))...) {
-		if probe.To == nodeID(j) && probe.Purpose == purpose {
-			w.ask(i, probe, contact, delay)
-			return true
-		}
+	var probes []Probe
+	switch {
+	case purpose == Recover:
+		probes = m.Probes(false)
+	case purpose == ReleaseFence && !m.Fences(nodeID(j)):
+		probes = m.SeekRelease()
+	case purpose == RequestFence && m.Phase() == Verified:
+		probes = []Probe{m.FenceRequest(nodeID(j))}
 	}
-	return false
+	at := slices.IndexFunc(probes, func(probe Probe) bool { return probe.To == nodeID(j) })
+	if at >= 0 {
+		w.ask(i, probes[at], delay)
+	}
+	return at >= 0
 }
 
 // renumber keeps the number of worlds finite. A challenge matters only for whether the delayed answer matches it.
@@ -557,18 +566,14 @@ func (w *world) renumber() {
 
 // heal lets the given nodes talk without faults, and reports whether they all end up verified under one leader.
 func (w world) heal(up ...int) (bool, error) {
-	contact := InTouch
-	if len(up) < replicas {
-		contact = Quiet
-	}
-	for range 6 {
+	for range 8 {
 		before := w
 		for _, i := range up {
 			for _, j := range up {
 				if i != j {
 					w.rebuff(i, j)
-					w.probe(i, j, Recover, contact, false)
-					w.probe(i, j, ReleaseFence, contact, false)
+					w.probe(i, j, Recover, false)
+					w.probe(i, j, ReleaseFence, false)
 				}
 			}
 		}

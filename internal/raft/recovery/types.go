@@ -157,7 +157,7 @@ type Report struct {
 	Waives bool
 	// Fences says that the sender promises not to form a quorum with the third replica.
 	Fences bool
-	// HoldsFence says that the sender relies on such a promise from the receiver.
+	// HoldsFence says that the sender relies on such a promise from the receiver, or cannot release it yet.
 	HoldsFence bool
 	// Attests says that the sender's log also covers all that the receiver acknowledged before
 	// that promise. The receiver then needs no answer from the third replica.

@@ -92,8 +92,8 @@ func (r *Replica) answerPoll(nonce uint64) {
 
 func (r *Replica) takeArbitersTestimony(m *wire.Arbitration) {
 	testimony := decodeTestimony(m.Answer)
-	if r.recovery.MayRun() && r.recovery.HearOf(testimony.Note.Incarnations) {
-		r.onSuperseded()
+	if latest, superseded := r.recovery.HearOf(testimony.Note.Incarnations); superseded && r.recovery.MayRun() {
+		r.onSuperseded(latest)
 		return
 	}
 	before := r.recovery.Durable().Own

@@ -130,10 +130,11 @@ func (r *Replica) onLogFoundShort() {
 }
 
 // onSuperseded is for a running replica of which another party knows a later incarnation.
-func (r *Replica) onSuperseded() {
+func (r *Replica) onSuperseded(latest recovery.Incarnation) {
 	r.logger.Error("this replica has run on another disk since it was last on this one; asking the others")
 	r.open(nil)
-	r.loseLog()
+	r.recovery.OnSuperseded(r.host.Rand.Uint64(), latest)
+	r.saveRecovery()
 }
 
 // admitsIncarnation reports whether a Raft message may be acted on. If not, it tells the sender why.
@@ -215,13 +216,6 @@ func (r *Replica) tickRecovery() {
 	r.askWhoHasRows()
 	r.askForIncarnation()
 	r.updateShutdownFence()
-	r.sendProbes(r.recovery.FenceProbes(r.contact))
-	// Two followers may have nothing to say to each other, which must not pass for absence.
-	for _, peer := range r.others() {
-		if r.recovery.Fences(peer) || r.fences() && r.host.Mesh.Silence(peer) > r.host.FenceAfter/2 {
-			r.host.Mesh.Send(peer, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: r.ID})
-		}
-	}
 }
 
 // askForIncarnation has each peer say once in this run which incarnation of this replica it knows. Two followers may
@@ -234,27 +228,14 @@ func (r *Replica) askForIncarnation() {
 	}
 }
 
-// fences reports whether absent replicas are fenced off.
-func (r *Replica) fences() bool { return r.host.FenceAfter > 0 && r.needsFences() }
-
 // needsFences reports whether nothing else lets the replica reboot beside an absent one.
 func (r *Replica) needsFences() bool { return !r.host.rebootsAlone() && !r.hasArbiter() }
 
 // rebootsAlone reports whether the node's replicas vote after a reboot without asking their peers.
 func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
 
-func (r *Replica) contact(peer uint64) recovery.Contact {
-	h := r.host
-	switch silence := h.Mesh.Absence(peer); {
-	case h.isAbsentAtShutdown(peer) && !r.hasArbiter():
-		return recovery.Absent
-	case silence < inTouchFor && h.Mesh.EverHeard(peer):
-		return recovery.InTouch
-	case r.fences() && silence > h.FenceAfter:
-		return recovery.Absent
-	default:
-		return recovery.Quiet
-	}
+func (r *Replica) mayFence(peer uint64) bool {
+	return r.host.isAbsentAtShutdown(peer) && !r.hasArbiter()
 }
 
 // sendProbes waits for the log first, so that no peer knows of a later incarnation than this disk does.
@@ -310,7 +291,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	report := decodeReport(probe)
 	r.shutdownFenceHeld = r.shutdownFenceHeld || report.Purpose == recovery.OfferFence && report.Attests
 	if r.recovery.MayRun() && r.recovery.Superseded(report) {
-		r.onSuperseded()
+		r.onSuperseded(report.Yours)
 		return
 	}
 	before := r.recovery.Durable()
@@ -333,7 +314,7 @@ func (r *Replica) answerProbe(to uint64, probe *wire.Probe) {
 	}
 	question := recovery.Probe{Purpose: recovery.Purpose(probe.Purpose), Nonce: probe.Nonce, Own: recovery.Incarnation(probe.Incarnation)}
 	wasPassedOn := probe.PassedFor != 0
-	report := r.recovery.OnProbe(to, question, r.recoveryLog(), r.contact)
+	report := r.recovery.OnProbe(to, question, r.recoveryLog(), r.mayFence)
 	r.saveRecovery()
 	r.afterDurable(func() {
 		answer := encodeReport(report.WithLog(r.recoveryLog()))

@@ -61,8 +61,8 @@ func (r *Replica) mayOfferFence() bool {
 // updateShutdownFence offers the fence before a stop, and takes it back afterwards.
 func (r *Replica) updateShutdownFence() {
 	h := r.host
-	if !h.resigned && !r.fences() && r.verified() {
-		r.recovery.SeekRelease()
+	if !h.resigned {
+		r.sendProbes(r.recovery.SeekRelease())
 	}
 	if !h.resigned || !r.mayOfferFence() {
 		return

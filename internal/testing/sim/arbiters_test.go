@@ -21,7 +21,6 @@ func init() {
 func arbitratedPlan(seed uint64) plan {
 	p := reliablePlan(seed, 4)
 	p.arbiters = true
-	p.fenceAfter = 0
 	return p
 }
 

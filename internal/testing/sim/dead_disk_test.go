@@ -23,7 +23,7 @@ func (w *world) killDisk(n *node) (mend func()) {
 func TestAPlannedStopBesideADeadDiskStopsNoShard(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		runScript(t, unfencedPlan(seed), func(w *world) {
+		runScript(t, reliablePlan(seed, 3), func(w *world) {
 			starts := w.startWaiters()
 			mend := w.killDisk(w.nodes[2])
 			w.sleep(2 * time.Second)

@@ -170,7 +170,7 @@ func TestAShardIsForkedIntoSuccessorsInOtherLanes(t *testing.T) {
 func TestAPlannedStopPassesOnTheLeadInEveryLane(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-lanes", func(t *testing.T, seed uint64) {
-		mustHold(t, widePlan(unfencedPlan(seed)), func(w *world) {
+		mustHold(t, widePlan(reliablePlan(seed, 3)), func(w *world) {
 			w.startWaiters()
 			n := w.nodes[0]
 			n.process.stallLane(3, 300*time.Millisecond) // The node must wait for its last lane.
@@ -188,7 +188,7 @@ func TestAPlannedStopPassesOnTheLeadInEveryLane(t *testing.T) {
 
 func TestAPlannedStopDoesNotWaitForGoodForAStalledLane(t *testing.T) {
 	t.Parallel()
-	runScript(t, widePlan(unfencedPlan(*firstSeed)), func(w *world) {
+	runScript(t, widePlan(reliablePlan(*firstSeed, 3)), func(w *world) {
 		p := w.nodes[0].process
 		p.stallLane(1, time.Minute)
 		_, resigned := await(&w.scheduler, 3*time.Second, func(give func(struct{})) {

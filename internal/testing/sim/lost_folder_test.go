@@ -116,7 +116,7 @@ func (w *world) loseFolderBesideReboot(harm func(b *node, older *inode)) (starts
 func TestALostFolderOnAFormerMachineStillWaits(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		w := simulate(t, unfencedPlan(seed), logs(), func(w *world) {
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
 			w.open()
 			w.awaitReady()
 			a := w.nodes[0]

@@ -42,7 +42,6 @@ type plan struct {
 	zones map[string]string
 	// leaderZone is the flag of the nodes that start from now on.
 	leaderZone string
-	fenceAfter time.Duration
 	// arbiters has every node offer itself as an arbiter, and onlyArbitrates is the address of one that does nothing else.
 	arbiters       bool
 	onlyArbitrates string
@@ -104,7 +103,7 @@ var everyNodeArbitrates bool
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
-		seed: seed, size: size, joinList: min(size, 3), cores: 1, timePerWork: 10 * time.Nanosecond, fenceAfter: time.Minute, archive: vfs.NewMem(),
+		seed: seed, size: size, joinList: min(size, 3), cores: 1, timePerWork: 10 * time.Nanosecond, archive: vfs.NewMem(),
 		arbiters: everyNodeArbitrates,
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,

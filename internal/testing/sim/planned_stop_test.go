@@ -11,13 +11,6 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-// unfencedPlan has the default of --fence-after.
-func unfencedPlan(seed uint64) plan {
-	p := reliablePlan(seed, 3)
-	p.fenceAfter = 0
-	return p
-}
-
 // stopAsPlanned is stop after SIGTERM. A reboot stands for anything that takes the marks away.
 func (w *world) stopAsPlanned(kind record.Kind, n *node) (restart func()) {
 	await(&w.scheduler, 3*time.Second, func(give func(struct{})) {
@@ -30,7 +23,7 @@ func TestEitherSurvivorCanBeReplacedBesideADeadReplica(t *testing.T) {
 	t.Parallel()
 	for _, deadFor := range []time.Duration{0, 10 * time.Second} {
 		eachSeed(t, fmt.Sprint("after-", deadFor), func(t *testing.T, seed uint64) {
-			mustHold(t, unfencedPlan(seed), func(w *world) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
 				starts := w.startWaiters()
 				restartC := w.stop(record.Kill, w.nodes[2])
 				w.sleep(deadFor)
@@ -50,7 +43,7 @@ func TestAPlannedStopLeavesNoFenceBehind(t *testing.T) {
 	t.Parallel()
 	// B stops, and A dies either before B is back or afterwards. B and C are then a sound majority.
 	serves := func(t *testing.T, seed uint64, cIsDown, aDiesFirst bool) (ready bool) {
-		w := simulate(t, unfencedPlan(seed), logs(), func(w *world) {
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
 			w.open()
 			w.awaitReady()
 			restartC := func() {}
@@ -83,5 +76,59 @@ func TestAPlannedStopLeavesNoFenceBehind(t *testing.T) {
 	t.Run("holder-dies-first", func(t *testing.T) {
 		ready := serves(t, 1, true, true)
 		knownissue.Expect(t, "fence-blocks-majority", "a sound majority waits", func(t testing.TB) { require.True(t, ready, "a sound majority waits") })
+	})
+}
+
+// stopBesideOutage is a random fault: one node is told to stop while another is cut off.
+func (w *world) stopBesideOutage() {
+	away := w.anyNode()
+	if len(w.nodes) < 3 {
+		return
+	}
+	w.meanwhile(0, func() { w.block(record.Partition, []*node{away}, w.others(away), 2*time.Second+w.faultDuration()) })
+	w.sleep(time.Second)
+	n := oneOf(w.rand, w.others(away)...)
+	p := n.process
+	if p == nil || !n.ready() {
+		return
+	}
+	excuse := w.logWait("stopping", []*node{n})
+	await(&w.scheduler, 3*time.Second, func(give func(struct{})) { p.engine.Resign(2*time.Second, func() { give(struct{}{}) }) })
+	excuse()
+	if p == n.process {
+		n.kill()
+		w.keepDown(oneOf(w.rand, record.Kill, record.Reboot), "as planned", n, w.faultDuration())
+	}
+}
+
+// While C is down, B moves to a spare machine and commits writes with A. It then moves back, and A is wiped.
+func TestAFormerMachineWithAFenceIsNoWitnessForAWipedPeer(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			restartC := w.stop(record.Kill, w.nodes[2])
+			w.sleep(3 * time.Second)
+			restartB := w.stopAsPlanned(record.Kill, b)
+			former := b.disk.clone()
+			b.disk.replace(markDir, nil)
+			restartB()
+			w.must(w.eventually(10*time.Second, b.ready), "B waits on the spare machine")
+			starts := w.startWaiters()
+
+			restart := w.stopAll(record.Kill, a, b)
+			b.disk = former
+			sound := []*inode{a.backUp()}
+			a.disk.replace(dataDir, nil)
+			restart()
+			restartC()
+			w.sleep(10 * time.Second)
+			w.mustNotDeny(b, starts)
+			w.mustSay(a, "or for millrace recover")
+			w.exchangeDisks(record.Kill, []*node{a}, sound)
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
 	})
 }

@@ -194,27 +194,21 @@ func TestAnOnlyReplicaThatLostItsLogWaits(t *testing.T) {
 	})
 }
 
-func fencingPlan(seed uint64) plan {
-	p := plainPlan(seed, 3)
-	p.fenceAfter = 5 * time.Second
-	return p
-}
-
 func TestEitherSurvivorRecoversBesideALongDeadReplica(t *testing.T) {
 	t.Parallel()
 	for _, disk := range []record.Kind{record.Reboot, record.Rollback, record.Wipe} {
 		eachSeed(t, string(disk), func(t *testing.T, seed uint64) {
-			mustHold(t, fencingPlan(seed), func(w *world) {
+			mustHold(t, plainPlan(seed, 3), func(w *world) {
 				var older []*inode
 				for _, n := range w.nodes {
 					older = append(older, n.backUp())
 				}
 				restartC := w.stop(record.Reboot, w.nodes[2])
 				starts := w.startWaiters()
-				w.sleep(w.fenceAfter + time.Second)
+				w.sleep(6 * time.Second)
 				for _, i := range []int{1, 0, 1} {
 					n := w.nodes[i]
-					restart := w.stop(record.Reboot, n)
+					restart := w.stopAsPlanned(record.Reboot, n)
 					endLoss := w.logFault(disk, "", []*node{n}, nil)
 					switch disk {
 					case record.Rollback:
@@ -242,14 +236,16 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	t.Parallel()
 	for _, released := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("released-", released), func(t *testing.T, seed uint64) {
-			mustHold(t, fencingPlan(seed), func(w *world) {
+			mustHold(t, plainPlan(seed, 3), func(w *world) {
 				a := w.nodes[0]
 				b := w.nodes[1]
 				c := w.nodes[2]
 				restartC := w.stop(record.Kill, c)
 				starts := w.startWaiters()
-				w.sleep(w.fenceAfter + time.Second)
+				w.sleep(6 * time.Second)
+				restartB := w.stopAsPlanned(record.Kill, b)
 				if released {
+					restartB()
 					restartC()
 					w.sleep(2 * time.Second)
 				}
@@ -262,6 +258,7 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 					w.must(recorded.OK(), "B and C are no majority again")
 				} else {
 					excuse := w.logWait("fenced", []*node{c})
+					restartB()
 					restartC()
 					w.mustSay(b, "fenced off node 3")
 					w.mustNotAnswer(b, starts)
@@ -291,7 +288,7 @@ func (w *world) withRebootsAfterOutages() *world {
 	return w
 }
 
-// With fences this quick, most outages bring one. A returning replica then counts only once both
+// A planned stop during another node's outage leaves a fence. A returning replica then counts only once both
 // others have been up. The contract does not grant that: it is the known issue fence-blocks-majority.
 // So a run is judged twice: with no deadlines at all, and with those that remain if every return is taken for a reboot.
 func TestSeedsWithFences(t *testing.T) {
@@ -300,7 +297,7 @@ func TestSeedsWithFences(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := drawPlan(seed)
-			p.fenceAfter = 1500 * time.Millisecond
+			p.deck = append(p.deck, slices.Repeat([]fault{{3, (*world).stopBesideOutage}}, 1+len(p.deck)/2)...)
 			w := simulate(t, p, logs(), func(w *world) {
 				w.logWait("fences", w.nodes)
 				w.storm()

@@ -113,7 +113,7 @@ func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
 func TestADiskMayBeLostBesideARebootThatOnlyABrokenLinkKeptFromIt(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		mustHold(t, unfencedPlan(seed), func(w *world) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
 			starts := w.startWaiters()
 			heal := w.sever(w.nodes[1:2], w.nodes[2:])
 			w.stop(record.Reboot, w.nodes[1])()
@@ -148,30 +148,19 @@ func TestARebootedReplicaCountsBesideADeadOne(t *testing.T) {
 	})
 }
 
-// C has been silent for long enough to be fenced. A dies, and C's process starts again on its own disk.
-func TestAFencedReplicaCountsBesideADeadOne(t *testing.T) {
+// C has long been silent. A dies, and C's process starts again on its own disk.
+func TestAReplicaThatWasLongAwayCountsBesideADeadOne(t *testing.T) {
 	t.Parallel()
-	counts := func(p plan) (acknowledged bool) {
-		w := simulate(t, p, logs(), func(w *world) {
-			w.open()
-			w.awaitReady()
-			restartC := w.stop(record.Kill, w.nodes[2])
-			starts := w.startWaiters()
-			w.sleep(fencingPlan(1).fenceAfter + time.Second)
-			restartA := w.stop(record.Kill, w.nodes[0])
-			restartC()
-			w.sleep(10 * time.Second)
-			w.call(w.nodes[1], w.waiter())
-			acknowledged = w.history.Calls[len(w.history.Calls)-1].OK() // This has the reply even if that was lost.
-			w.mustOnlyWaitFor(restartA, starts)
-		})
-		require.Empty(t, w.failures)
-		return acknowledged
-	}
-	require.True(t, counts(plainPlan(1, 3)), "B and C are no majority even without fences")
-	withFences := counts(fencingPlan(1))
-	knownissue.Expect(t, "fence-blocks-majority", "the shards wait", func(t testing.TB) {
-		require.True(t, withFences, "the shards wait, although a majority of sound replicas has been up for 10 s")
+	mustHold(t, reliablePlan(1, 3), func(w *world) {
+		restartC := w.stop(record.Kill, w.nodes[2])
+		starts := w.startWaiters()
+		w.sleep(6 * time.Second)
+		restartA := w.stop(record.Kill, w.nodes[0])
+		restartC()
+		w.sleep(10 * time.Second)
+		w.must(w.call(w.nodes[1], w.waiter()).OK(), "B and C are no majority")
+		w.mustKeep(starts)
+		restartA()
 	})
 }
 

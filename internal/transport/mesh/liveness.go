@@ -79,16 +79,6 @@ func (m *Mesh) Stuck(node uint64) bool {
 // only stuck still passes requests on, and reports its trouble.
 func (m *Mesh) Dead(node uint64) bool { return m.Suspect(node) || m.Stuck(node) }
 
-// Absence is like Silence, but also counts the time for which a node has been stuck.
-func (m *Mesh) Absence(node uint64) time.Duration {
-	if r := m.remote(node); r != nil {
-		if since := r.stuckSince.get(); since != 0 {
-			return m.Runtime.Now() - since
-		}
-	}
-	return m.Silence(node)
-}
-
 // Silence returns how long no lane has heard from a node, or how long the mesh has run if that is shorter.
 func (m *Mesh) Silence(node uint64) time.Duration {
 	since := m.startedAt

@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -116,27 +115,4 @@ func TestTheGraceAfterARebootDoesNotRunOnAFullDisk(t *testing.T) {
 	s.Faults[1].Nominal = true
 	l = newLiveness(s.Record, nil)
 	require.True(t, l.throughout(l.groups[0].live["a"], at(30_200), at(auditAt)), "an excused wait does not put the grace off")
-}
-
-func TestAStuckFenceExcusesOnlyWhatTheEvidenceShows(t *testing.T) {
-	const reason = "its replica of shard 1: fenced off node 3 during its absence, and waits to hear from nodes [1] before it admits it again"
-	for name, c := range map[string]struct {
-		cutUntil, probeAt int
-		reason            string
-		excused           bool
-	}{
-		"the holder dies just after a partition": {5900, 9000, reason, true},
-		"no node speaks of a fence":              {5900, 9000, "its replica of shard 1: has no leader", false},
-		"the fence should have been lifted":      {500, 9000, reason, false},
-		"the reason is from another time":        {5900, 15_000, reason, false},
-		"the fence is in another group":          {5900, 9000, strings.Replace(reason, "node 3", "node 4", 1), false},
-	} {
-		s := clean()
-		fireLate(s)
-		s.fault(100, c.cutUntil, record.Partition, "c")
-		s.fault(6000, 14_000, record.Kill, "a")
-		s.probe(c.probeAt, "b", c.reason)
-		require.Equal(t, c.excused, !slices.Contains(broken(s), "timer-within-5s"), name)
-		require.Equal(t, c.excused, Check(s.Record).KnownIssues[fenceBlocksMajority]["timer-within-5s"] > 0, name)
-	}
 }

@@ -11,11 +11,9 @@ import (
 const (
 	// slowPairLate lets a shard be late whose only majority has a link slower than slowPairLag.
 	slowPairLate = "slow-pair-late"
-	// fenceBlocksMajority lets a replica not count while another says that it cannot lift its fence against it; see fences.go.
-	fenceBlocksMajority = "fence-blocks-majority"
 )
 
-var knownIssues = []string{slowPairLate, fenceBlocksMajority}
+var knownIssues = []string{slowPairLate}
 
 // allowForKnownIssues judges a record again that has broken a rule, and finds out what each known issue explains.
 func allowForKnownIssues(r *record.Record, strict *Report) *Report {

@@ -49,8 +49,6 @@ type liveness struct {
 	lags map[pair][]time.Duration
 	// majorityLag is the most that the links of a live majority may take.
 	majorityLag time.Duration
-	// stuckFences is empty unless they are tolerated.
-	stuckFences []stuckFence
 	// groups has each set of replicas that was ever listed, the catalog's too.
 	groups             []*group
 	ownershipIntervals []*ownershipInterval
@@ -90,9 +88,6 @@ func newLiveness(r *record.Record, tolerated []string) *liveness {
 	}
 	for _, f := range r.Faults {
 		l.apply(f)
-	}
-	if slices.Contains(tolerated, fenceBlocksMajority) {
-		l.stuckFences = l.findStuckFences(r.Probes)
 	}
 	l.findOwnershipIntervals(r)
 	for _, n := range l.nodes {
@@ -221,11 +216,6 @@ func (l *liveness) group(layout *record.Layout, s record.Shard, faults []*record
 	}
 	if arbiter != "" {
 		g.arbiterLives = l.replicaLife(arbiter, members, faults)
-	}
-	for _, f := range l.stuckFences {
-		if slices.Equal(f.members, members) {
-			clear(l.during(g.live[f.fenced], f.from, f.until))
-		}
 	}
 	for i := range l.ticks {
 		g.quick[i] = len(l.quorate(g, i, quickLag)) > 0

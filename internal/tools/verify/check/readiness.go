@@ -21,8 +21,7 @@ const (
 	alarmGrace = 2 * time.Minute
 	// settlingIn is how long after it joined a node counts as established.
 	settlingIn = time.Minute
-	// longDead is how long a node must have been silent before the others can go on without its word.
-	// It is the aimed schedule's --fence-after, and 3 s to agree on the fence.
+	// longDead is how long a node must have been silent before the others are expected to go on without its word.
 	longDead = 13 * time.Second
 )
 
@@ -112,10 +111,10 @@ func disksPutBackEndTheWait(h *history, t *tally) {
 	}
 }
 
-// rebootsGoOnBesideADeadNode examines the reboot of one machine while the only other fault is
+// rebootsGoOnBesideADeadNode examines the planned reboot of one machine while the only other fault is
 // a node that has long been dead. The machine has the 10 s of P8, and a second for the probe.
 func rebootsGoOnBesideADeadNode(h *history, t *tally) {
-	for _, reboot := range where(h.Faults, func(f *record.Fault) bool { return f.Kind == record.Reboot && len(f.Nodes) == 1 }) {
+	for _, reboot := range where(h.Faults, func(f *record.Fault) bool { return f.Kind == record.Reboot && f.Planned && len(f.Nodes) == 1 }) {
 		silentFrom := record.At(reboot.From).Add(-longDead)
 		back := record.At(reboot.Until)
 		limit := back.Add(restartGrace + time.Second)

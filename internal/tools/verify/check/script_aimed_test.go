@@ -166,6 +166,7 @@ func (s script) readiness() {
 
 	s.fault(142_000, 168_000, record.Kill, "e")
 	s.fault(156_000, 156_100, record.Reboot, "b")
+	s.Faults[len(s.Faults)-1].Planned = true
 	s.probe(158_000, "b", "")
 }
 

@@ -90,10 +90,10 @@ const (
 	calm = 6 * time.Second
 )
 
-// aimedVariables have a node fence a silent replica off before it replaces it, and let its disk be frozen.
+// aimedVariables let a node's disk be frozen.
 // They are not flags, so that a build which lacks the settings can be judged too.
 func aimedVariables(n *localcluster.Node) []string {
-	return []string{"MILLRACE_FENCE_AFTER=10s", "MILLRACE_TEST_FREEZE_FILE=" + freezeFile(n)}
+	return []string{"MILLRACE_TEST_FREEZE_FILE=" + freezeFile(n)}
 }
 
 // Aim plays the named episodes once each, and again for as long as the time until is not over.
@@ -237,8 +237,8 @@ func (s *scene) rebootBesideDeadNode() error {
 	rebooted := victims[1:]
 	_, restartDead := s.kill(record.Kill, dead)
 	s.wait(silence)
-	_, restartRebooted := s.kill(record.Reboot, rebooted)
-	err := errors.Join(os.RemoveAll(rebooted[0].MarkDir), restartRebooted())
+	restartRebooted, err := s.stopAsPlanned(rebooted[0])
+	err = errors.Join(err, os.RemoveAll(rebooted[0].MarkDir), restartRebooted())
 	s.wait(afterwards)
 	return errors.Join(err, restartDead())
 }

@@ -97,7 +97,21 @@ func (s *strike) kill(kind record.Kind, victims nodes) (f *record.Fault, restart
 	for _, n := range victims {
 		n.Kill()
 	}
-	return f, func() (err error) {
+	return f, s.restarter(f, victims)
+}
+
+// stopAsPlanned begins a reboot with SIGTERM, and returns what restarts the node.
+func (s *strike) stopAsPlanned(n *localcluster.Node) (restart func() error, err error) {
+	f := s.begin(record.Reboot, nodes{n}, nil)
+	f.Planned = true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.down[n] = true
+	return s.restarter(f, nodes{n}), n.Stop()
+}
+
+func (s *strike) restarter(f *record.Fault, victims nodes) func() error {
+	return func() (err error) {
 		defer s.end(f)
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -81,6 +81,8 @@ type Fault struct {
 	Note  string `json:"note,omitempty"`
 	// Nominal says that a SlowDisk only stands for a wait that is excused. The disk itself works.
 	Nominal bool `json:"nominal,omitempty"`
+	// Planned says that the nodes were stopped with SIGTERM.
+	Planned bool `json:"planned,omitempty"`
 	// Effect is the injector's own evidence that the fault bit, if it has any.
 	Effect string `json:"effect,omitempty"`
 }
