@@ -129,7 +129,9 @@ type Journal struct {
 
 // An Event is an entry in a journal. The fields after Time are set where they apply.
 type Event struct {
-	Version   int64
+	Version int64
+	// History is set once a restore or a loss may have taken events from the journal. Follow needs it.
+	History   int64
 	Type      string
 	Time      time.Time
 	ElementID string
@@ -158,7 +160,7 @@ func (c *Client) Journal(ctx context.Context, instanceKey, from int64, limit int
 	op := &api.GetJournal{InstanceKey: uint64(instanceKey), From: uint64(from), Limit: uint32(limit)}
 	resp, err := c.call(ctx, &api.Request{Op: &api.Request_GetJournal{GetJournal: op}}, 0)
 	j := resp.GetJournal()
-	return Journal{Events: convert(j.GetEvents(), eventOf), JournalVersion: int64(j.GetJournalVersion())}, err
+	return Journal{Events: eventsOf(j), JournalVersion: int64(j.GetJournalVersion())}, err
 }
 
 func eventOf(e *api.Event) Event {

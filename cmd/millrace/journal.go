@@ -57,11 +57,16 @@ func (r *remote) reportJournal(journal rest.Journal, withHeading bool) error {
 // followJournal waits for less than an attempt may take.
 func (r *remote) followJournal(ctx context.Context, key rest.Key, from uint64) error {
 	wait := max(1, min(r.timeout/3, 5*time.Second).Milliseconds())
+	query := fmt.Sprint("&wait=", wait)
+	if from > 1 {
+		query = "" // A wait would need the history, which the first page tells.
+	}
 	for next := max(1, from); ; {
 		var page rest.Journal
-		if err := r.get(ctx, &page, "/api/v1/instances/%d/journal?from=%d&wait=%d", key, next, wait); err != nil {
+		if err := r.get(ctx, &page, "/api/v1/instances/%d/journal?from=%d%s", key, next, query); err != nil {
 			return err
 		}
+		query = fmt.Sprintf("&wait=%d&history=%d", wait, page.History)
 		if len(page.Events) > 0 {
 			if err := r.reportJournal(page, next == max(1, from)); err != nil {
 				return err

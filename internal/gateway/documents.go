@@ -25,7 +25,7 @@ func (c *check) documents(ctx context.Context) bool {
 	case *api.Request_DeleteDocument:
 		c.onlyWithStore(ctx)
 		c.required("document id", op.DeleteDocument.Id)
-	case *api.Request_ListDiscards, *api.Request_ForgetDiscard:
+	case *api.Request_ListDiscards, *api.Request_ForgetDiscard, *api.Request_ChooseStore:
 		c.onlyWithStore(ctx)
 	default:
 		return false

@@ -45,6 +45,7 @@ func serveDocuments(ctx context.Context, config documents.Config, backend api.Ba
 		return nil
 	}
 	config.Backend = backend
+	config.Cluster = func() string { return current().Catalog().ClusterName() }
 	service := documents.New(config)
 	go service.KeepCollecting(ctx, func() (shards []uint64) {
 		e := current()

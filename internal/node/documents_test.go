@@ -22,7 +22,7 @@ import (
 
 // isAboutDocuments reports whether an entry point is left to this file. No grant names a document, so the samples of other entry points do not fit.
 func isAboutDocuments(entryPoint string) bool {
-	return strings.Contains(entryPoint, "document") || strings.Contains(entryPoint, "discard")
+	return strings.Contains(entryPoint, "document") || strings.Contains(entryPoint, "discard") || strings.Contains(entryPoint, "choose_store")
 }
 
 // form takes the names and the contents of parts in turn.

@@ -12,6 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/documents"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 // upload takes one step. As on a node, the fingerprint is the same for all steps and objects.
@@ -182,5 +183,55 @@ func TestEachDocumentHasItsObjectAndNoOtherObjectStays(t *testing.T) {
 		collect()
 		require.Empty(t, store, "seed %d", seed)
 		c.mustLeaveNothing()
+	}
+}
+
+// The instance is on shard 1, and some of the documents are on each shard.
+func TestAnErasureMissesNoDocumentAfterARollback(t *testing.T) {
+	for _, rollback := range []string{"a loss of the attachments", "a restore without the attachments", "a loss of the erasure"} {
+		t.Run(rollback, func(t *testing.T) {
+			c := newLosingCluster(t, "start -> end")
+			key := c.must("r", "k1", start("p", "", nil))
+			var all []*api.Document
+			for n := 0; len(all) < state.RowsPerItem; n++ { // With their request ids, they take more than one item of a sweep.
+				if id := fmt.Sprint("scan-", n); c.owner(keys.SlotOf(testSalt, id)) == c.shards[1] {
+					all = append(all, &api.Document{Id: id, Object: id, InstanceKey: key})
+				}
+			}
+			underWay := all[0]
+			uploadAll := func() {
+				c.mustUpload("up", underWay, reserve, attach)
+				for _, d := range all[1:] {
+					c.mustUpload("up", d, reserve, attach, commitDocument)
+				}
+			}
+			eraseIt := func() {
+				c.acknowledged("erase", erase(key))
+				c.settle()
+			}
+			switch rollback {
+			case "a loss of the attachments":
+				c.lose(1, uploadAll)
+				c.repair()
+				require.Equal(t, api.Code_UNAVAILABLE, c.upload("up", commitDocument, underWay).Code)
+			case "a restore without the attachments":
+				c.forget(1, uploadAll)
+				for _, r := range c.shards {
+					r.Config.Generation++
+					r.Reload()
+					c.commit(r)
+				}
+				c.settle()
+			default:
+				uploadAll()
+				c.lose(2, eraseIt)
+				c.repair()
+			}
+			eraseIt()
+			for _, d := range all {
+				require.Nil(t, c.document(d.Id))
+			}
+			require.GreaterOrEqual(t, len(c.collect())+len(c.collect()), len(all)-1)
+		})
 	}
 }

@@ -64,7 +64,7 @@ func (s *Shard) connectParts() {
 	s.startEvents = starts.Events{State: all, Models: s.models}
 	s.conditionals = starts.Conditionals{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts}
 	s.eraser = erasure.Eraser{State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Barriers: &s.barriers}
-	s.documents = documents.Table{State: all, Instances: &s.instances}
+	s.documents = documents.Table{State: all, Instances: &s.instances, Outbox: &s.outbox}
 	s.calls = calls.Table{
 		State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, CallTrees: &s.callTrees,
 		Eraser: &s.eraser, SampleBits: s.Config.hierarchySampleBits,

@@ -6,6 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/instances"
 	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -29,13 +30,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 		}
 	case *api.Request_GetJournal:
 		if i := s.instances.Get(op.GetJournal.InstanceKey); i != nil {
-			if op.GetJournal.Await != nil && op.GetJournal.From > i.Version+1 {
-				return api.Failure(api.Code_INVALID_STATE, "the journal ends at version %d, so the next is not %d: "+
-					"if you have seen more, the cluster has been restored or has lost writes, so read it from its beginning", i.Version, op.GetJournal.From)
-			}
-			limit := min(cmp.Or(int(op.GetJournal.Limit), eventsPerPage), maxEventsPerPage)
-			events := s.instances.Events(i, max(1, op.GetJournal.From), limit)
-			res.Result = &api.Response_Journal{Journal: &api.Journal{Events: events, JournalVersion: i.Version, Ended: i.State.Ended()}}
+			return s.journalPage(i, op.GetJournal)
 		}
 	case *api.Request_GetUserTask:
 		if task := s.instances.UserTask(op.GetUserTask.UserTaskKey); task != nil {
@@ -193,4 +188,23 @@ func (s *Shard) BarrierIsPending(name uint64, unlogged ...*record.Confirmation) 
 // SignalMayLag is signals.Directory.MayLag.
 func (s *Shard) SignalMayLag(key uint64, hasUnlogged bool) bool {
 	return s.directory.MayLag(key, hasUnlogged)
+}
+
+// journalPage refuses to go on from an event that this journal may not have. A rollback gives the versions of the events that it has
+// taken to others, so it begins another history for every older instance. That is named by the last block of keys that it has skipped,
+// which differs even between two restores of one backup.
+func (s *Shard) journalPage(i *instances.Instance, op *api.GetJournal) *api.Response {
+	page := &api.Journal{JournalVersion: i.Version, Ended: i.State.Ended()}
+	if s.instances.PredatesRollback(i.Key) {
+		page.History = s.Meta.SkippedBlock
+	}
+	switch goesOn := op.From > 1 && (op.Await != nil || op.History != 0); {
+	case goesOn && op.History != page.History:
+		return api.Failure(api.Code_INVALID_STATE, "the journal's history is %d, not %d: the cluster has been restored or has lost writes, "+
+			"so read the journal from its beginning, and give each page's history when you ask for the next", page.History, op.History)
+	case goesOn && op.From > i.Version+1:
+		return api.Failure(api.Code_INVALID_STATE, "the journal ends at version %d, so the next is not %d", i.Version, op.From)
+	}
+	page.Events = s.instances.Events(i, max(1, op.From), min(cmp.Or(int(op.Limit), eventsPerPage), maxEventsPerPage))
+	return &api.Response{Result: &api.Response_Journal{Journal: page}}
 }

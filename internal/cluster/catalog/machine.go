@@ -124,6 +124,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.confirmBackup(cmd.WholeBackup)
 		case cmd.SignOut != nil:
 			response = m.recordSignOut(cmd.SignOut, at.Earliest)
+		case cmd.ChooseStore != nil:
+			response = m.chooseStore(cmd.ChooseStore.Proposed)
 		case cmd.Loaded:
 			response = m.recordLoaded()
 		case cmd.Outcome != nil:
@@ -141,6 +143,13 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			replies[i](reply)
 		}
 	}
+}
+
+func (m *StateMachine) chooseStore(proposed uint64) *api.Response {
+	if m.current.DocumentStore == 0 && proposed != 0 {
+		m.commit(&record.Change{DocumentStore: proposed})
+	}
+	return &api.Response{Key: m.current.DocumentStore}
 }
 
 // Query implements replica.StateMachine. Every query gets the current version. Its body may

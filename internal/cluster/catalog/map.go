@@ -18,6 +18,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -47,6 +48,8 @@ type Map struct {
 	confirmedVersion uint32
 	// LastBackupStamp is what the shards know LastBackup by; see eras.go.
 	LastBackupStamp uint64
+	// DocumentStore is the id of the store of documents. It is zero until the first upload.
+	DocumentStore uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
 	Members []*record.Member
 	Shards  []*record.Placement
@@ -179,6 +182,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		m.confirmedVersion = c.ClusterVersion
 	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
+	m.DocumentStore = cmp.Or(m.DocumentStore, c.DocumentStore)
 	m.loaded = m.loaded || c.Loaded
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {

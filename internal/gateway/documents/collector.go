@@ -2,7 +2,7 @@ package documents
 
 import (
 	"context"
-	"io"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,43 +13,53 @@ import (
 
 const (
 	collectEvery       = 5 * time.Second
+	removalTimeout     = time.Minute
 	concurrentRemovals = 16
 )
 
 // KeepCollecting removes the objects that some shards have discarded, until ctx ends. It is harmless if two nodes do so for one shard.
 func (s *Service) KeepCollecting(ctx context.Context, shards func() []uint64) {
 	for nap.For(ctx, collectEvery) {
+		left := 0
 		for _, shard := range shards() {
-			s.Collect(ctx, shard)
+			left += s.Collect(ctx, shard)
 		}
+		s.Unremoved.Store(int64(left))
 	}
 }
 
-// Collect ends when a shard has nothing left, or after a page with a failure. What has failed stays listed.
-func (s *Service) Collect(ctx context.Context, shard uint64) {
+// Collect ends when a shard has nothing left, or after a page with a failure. It returns the size of that page, which stays listed.
+func (s *Service) Collect(ctx context.Context, shard uint64) (left int) {
 	for {
 		page := s.ask(ctx, &api.Request{Op: &api.Request_ListDiscards{ListDiscards: &api.ListDiscards{Shard: shard}}}).GetDiscards().GetDiscards()
-		var removals errgroup.Group
-		removals.SetLimit(concurrentRemovals)
-		removing, cancel := context.WithTimeout(ctx, storeTimeout(0))
-		for _, d := range page {
-			removals.Go(func() error { return s.remove(removing, d) })
-		}
-		err := removals.Wait()
-		cancel()
-		if err != nil || len(page) == 0 {
-			return
+		if len(page) == 0 || !s.remove(ctx, page) {
+			return len(page)
 		}
 	}
 }
 
-func (s *Service) remove(ctx context.Context, d *api.Discard) error {
-	if err := s.Store.Remove(ctx, d.Object); err != nil {
+func (s *Service) remove(ctx context.Context, page []*api.Discard) bool {
+	removing, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	if err := s.inOwnStore(removing, true, func() error {
+		return forEach(page, func(d *api.Discard) error { return s.Store.Remove(removing, d.Object) })
+	}); err != nil {
 		s.outage(err)
-		return err
+		return false
 	}
-	if s.ask(ctx, &api.Request{Op: &api.Request_ForgetDiscard{ForgetDiscard: d}}).Code != api.Code_OK {
-		return io.ErrNoProgress
+	return forEach(page, func(d *api.Discard) error {
+		if response := s.ask(ctx, &api.Request{Op: &api.Request_ForgetDiscard{ForgetDiscard: d}}); response.Code != api.Code_OK {
+			return errors.New(response.Detail)
+		}
+		return nil
+	}) == nil
+}
+
+func forEach(page []*api.Discard, do func(*api.Discard) error) error {
+	var all errgroup.Group
+	all.SetLimit(concurrentRemovals)
+	for _, d := range page {
+		all.Go(func() error { return do(d) })
 	}
-	return nil
+	return all.Wait()
 }

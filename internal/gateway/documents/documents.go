@@ -3,6 +3,7 @@
 package documents
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -21,7 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A Store holds objects, which never change. All nodes of a cluster must have the same.
+// A Store holds objects, which never change. All nodes of a cluster must have the same; see marker.go.
 type Store interface {
 	// Put returns once the object is durable. If it fails, it may leave some of it.
 	Put(ctx context.Context, object string, content *io.SectionReader) error
@@ -36,8 +37,10 @@ const DefaultMaxBytes = 10 << 20
 
 // Config describes a Service.
 type Config struct {
-	Store    Store
-	Backend  api.Backend
+	Store   Store
+	Backend api.Backend
+	// Cluster returns the name of the node's cluster.
+	Cluster  func() string
 	MaxBytes int64
 	// SpoolDir is a folder on this node, in which uploads wait until they are whole.
 	SpoolDir string
@@ -52,6 +55,9 @@ type Service struct {
 	// unauthenticated counts the links that are being looked up.
 	unauthenticated atomic.Int32
 	warnings        rate.Sometimes
+	// Failures counts the uses of the store that have failed. Unremoved is the number of discarded objects that the last round has
+	// left in the store, up to one page for each shard.
+	Failures, Unremoved atomic.Int64
 }
 
 // New returns a service whose requests are checked before the backend sees them.
@@ -76,6 +82,7 @@ func storeTimeout(size int64) time.Duration { return time.Duration(10+size>>20) 
 
 // outage keeps the cause from clients, because it names paths and hosts.
 func (s *Service) outage(err error) *api.Response {
+	s.Failures.Add(1)
 	s.warnings.Do(func() { s.Logger.Error("the store of documents has failed", "error", err) })
 	return api.RefuseForNow(api.Code_UNAVAILABLE, "the store of documents has failed, and the node's log says why")
 }
@@ -120,7 +127,7 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 	if response.Code == api.Code_OK && !isThere {
 		writing, cancel := context.WithTimeout(ctx, storeTimeout(d.Size))
 		defer cancel()
-		if err := s.Store.Put(writing, d.Object, u.File.Content); err != nil {
+		if err := s.inOwnStore(writing, false, func() error { return s.Store.Put(writing, d.Object, u.File.Content) }); err != nil {
 			return s.outage(err)
 		}
 		response = take(api.StoreDocument_COMMIT)
@@ -158,6 +165,9 @@ func (s *Service) Open(ctx context.Context, d *api.Document) (io.ReadCloser, *ap
 	reading, cancel := context.WithCancel(ctx)
 	silence := time.AfterFunc(storeTimeout(0), cancel)
 	content, err := s.Store.Open(reading, d.Object)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(s.checkStore(reading, false), err)
+	}
 	silence.Stop()
 	if err == nil {
 		return &download{service: s, document: d, content: content, cancel: cancel, silence: silence, left: d.Size, sum: sha256.New()}, nil
@@ -175,5 +185,5 @@ func (s *Service) Open(ctx context.Context, d *api.Document) (io.ReadCloser, *ap
 	}
 	s.Logger.Error("the store lacks a document's object", "object", d.Object)
 	return nil, api.Failure(api.Code_INVALID_STATE, "the store lacks the content of this document: "+
-		"it was deleted after the backup that the cluster was restored from, or the nodes' --documents are not one place")
+		"it was deleted after the backup that the cluster was restored from, or the store is an older copy")
 }

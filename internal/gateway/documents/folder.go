@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,8 +18,7 @@ import (
 // maxFolderCalls bounds the threads that a network disk can hold.
 const maxFolderCalls = 64
 
-// InFolder returns a store in a folder that exists. If that goes missing, as when its disk is not mounted, the store
-// fails. It neither makes the folder anew, nor takes the objects for removed.
+// InFolder returns a store in a folder that exists.
 func InFolder(dir string) Store { return inFolder{dir, make(chan struct{}, maxFolderCalls)} }
 
 type inFolder struct {
@@ -26,8 +26,13 @@ type inFolder struct {
 	calls chan struct{}
 }
 
-// path spreads the objects over 1,024 folders.
-func (f inFolder) path(object string) string { return filepath.Join(f.dir, object[:2], object) }
+// path spreads the objects over 1,024 folders. The marker lies above those, where an operator finds it.
+func (f inFolder) path(object string) string {
+	if strings.HasPrefix(object, markerPrefix) {
+		return filepath.Join(f.dir, object)
+	}
+	return filepath.Join(f.dir, object[:2], object)
+}
 
 // call stops waiting when ctx ends, since a call to a network disk cannot be cancelled.
 func (f inFolder) call(ctx context.Context, do func() error) error {
@@ -46,16 +51,6 @@ func (f inFolder) call(ctx context.Context, do func() error) error {
 	case <-ctx.Done():
 		return fmt.Errorf("%s: %w", f.dir, ctx.Err())
 	}
-}
-
-// unlessGone keeps a missing folder from being taken for a missing object.
-func (f inFolder) unlessGone(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, gone := os.Stat(f.dir); gone != nil {
-			return errors.New(gone.Error())
-		}
-	}
-	return err
 }
 
 func (f inFolder) Put(ctx context.Context, object string, content *io.SectionReader) error {
@@ -77,7 +72,7 @@ func (f inFolder) Open(ctx context.Context, object string) (io.ReadCloser, error
 	var file *os.File // One that is opened too late is closed by its finalizer.
 	if err := f.call(ctx, func() (err error) {
 		file, err = os.Open(f.path(object))
-		return f.unlessGone(err)
+		return err
 	}); err != nil {
 		return nil, err
 	}
@@ -87,7 +82,7 @@ func (f inFolder) Open(ctx context.Context, object string) (io.ReadCloser, error
 func (f inFolder) Remove(ctx context.Context, object string) error {
 	path := f.path(object)
 	return f.call(ctx, func() error {
-		switch err := f.unlessGone(os.Remove(path)); {
+		switch err := os.Remove(path); {
 		case errors.Is(err, fs.ErrNotExist):
 			return nil
 		case err != nil:

@@ -212,7 +212,7 @@ func instanceOf(resp *api.Response) Instance {
 }
 
 func getJournal(c *call) *api.Request {
-	op := &api.GetJournal{InstanceKey: c.path("key"), From: c.query("from"), Limit: uint32(min(c.query("limit"), math.MaxUint32))}
+	op := &api.GetJournal{InstanceKey: c.path("key"), From: c.query("from"), History: c.query("history"), Limit: uint32(min(c.query("limit"), math.MaxUint32))}
 	if wait := c.query("wait"); wait > 0 {
 		op.Await = &api.Await{Timeout: int64(wait)}
 	}
@@ -224,6 +224,7 @@ type Journal struct {
 	Events         []Event `json:"events" doc:"A page may end early for its size, but is empty only past the journal's end."`
 	JournalVersion uint64  `json:"journalVersion" doc:"Of the journal's last event, on this page or not."`
 	Ended          bool    `json:"ended,omitempty" doc:"The instance has ended, so that is its last event."`
+	History        uint64  `json:"history,omitempty" doc:"Set once a restore or a loss may have taken events from it. Give it when you ask for the next page."`
 }
 
 // An Event is an entry in a journal.
@@ -244,7 +245,7 @@ type Event struct {
 
 func journalOf(resp *api.Response) Journal {
 	j := resp.GetJournal()
-	return Journal{list(j.GetEvents(), eventOf), j.GetJournalVersion(), j.GetEnded()}
+	return Journal{list(j.GetEvents(), eventOf), j.GetJournalVersion(), j.GetEnded(), j.GetHistory()}
 }
 
 func eventOf(e *api.Event) Event {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -20,17 +21,20 @@ func (route *route) isWatched(r *http.Request) bool {
 }
 
 // streamJournal sends server-sent events until the instance has ended. It is one wait after another, so a stream
-// has no state but its next version, and the caller's roles are judged for each page.
+// has no state but its next version and its history, and the caller's roles are judged for each page.
 func (c *call) streamJournal() {
 	op := getJournal(c).GetGetJournal()
 	next := max(1, op.From)
+	history := op.History
 	if last := c.r.Header.Get("Last-Event-ID"); last != "" {
-		next = c.number("Last-Event-ID", last) + 1
+		version, its, _ := strings.Cut(last, "-")
+		next = c.number("Last-Event-ID", version) + 1
+		history = c.number("Last-Event-ID", cmp.Or(its, "0"))
 	}
 	watchClient(c.w)
 	// The first wait is as short as can be, so that the client learns at once that it is connected.
 	for wait := int64(1); c.problem == nil && c.r.Context().Err() == nil; wait = heartbeat {
-		page := &api.GetJournal{InstanceKey: op.InstanceKey, From: next, Limit: op.Limit, Await: &api.Await{Timeout: wait}}
+		page := &api.GetJournal{InstanceKey: op.InstanceKey, From: next, History: history, Limit: op.Limit, Await: &api.Await{Timeout: wait}}
 		resp := c.submit(&api.Request{Op: &api.Request_GetJournal{GetJournal: page}})
 		journal := resp.GetJournal()
 		switch isFirst := wait != heartbeat; {
@@ -45,6 +49,7 @@ func (c *call) streamJournal() {
 			c.w.Header().Set("Cache-Control", "no-store")
 		}
 		next += uint64(len(journal.GetEvents()))
+		history = journal.GetHistory()
 		isLast := journal == nil || journal.Ended && next > journal.JournalVersion
 		text, err := eventStreamOf(resp, isLast)
 		if err == nil {
@@ -66,7 +71,11 @@ func eventStreamOf(resp *api.Response, isLast bool) (text []byte, err error) {
 		}
 	}
 	for _, e := range resp.GetJournal().GetEvents() {
-		add(fmt.Sprint("id: ", e.Version), eventOf(e))
+		id := fmt.Sprint("id: ", e.Version)
+		if history := resp.GetJournal().History; history != 0 {
+			id = fmt.Sprint(id, "-", history)
+		}
+		add(id, eventOf(e))
 	}
 	switch {
 	case resp.Code != api.Code_OK:

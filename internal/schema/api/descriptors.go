@@ -111,6 +111,7 @@ var documentDescriptors = []described{
 		logged: func(op *DeleteDocument) []any { return []any{"tenant", TenantOf(op.Id), "document", Bare(op.Id)} }}),
 	describe((*Request).GetListDiscards, descriptor[*ListDiscards]{role: RoleRead, rule: always[*ListDiscards](Rule{})}),
 	describe((*Request).GetForgetDiscard, descriptor[*Discard]{role: RoleAdmin, rule: always[*Discard](Rule{})}),
+	describe((*Request).GetChooseStore, descriptor[*ChooseStore]{role: RoleAdmin, rule: always[*ChooseStore](Rule{})}),
 }
 
 // What changes the models and the cluster.

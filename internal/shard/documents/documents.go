@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -32,6 +33,7 @@ import (
 type Table struct {
 	*state.State
 	Instances *instances.Table
+	Outbox    *outbox.Outbox
 }
 
 // ReservationLife is far longer than a node waits for its store.
@@ -43,7 +45,7 @@ const (
 	// documentKeyBytes is the length of a document's key. That begins the keys of its other rows, which go on with a kind.
 	documentKeyBytes = 1 + 3 + hashBytes
 
-	kindReservation = 'u' // object → reserved or revoked
+	kindReservation = 'u' // object → reserved and the latest loss, or revoked
 	kindAck         = 'r' // request id → fingerprint
 
 	reserved, revoked = 1, 2
@@ -62,6 +64,14 @@ func below(document rows.Key, kind byte, text string) rows.Key {
 
 func discardKey(slot uint32, object string) rows.Key {
 	return append(rows.In(rows.TableDiscard).Slot(slot), object...)
+}
+
+func uploadOf(document rows.Key, d *api.Document) []byte {
+	return append(bytes.Clone(document), d.Object...)
+}
+
+func attachmentKey(instance uint64, upload []byte) rows.Key {
+	return append(rows.Aux(instance, rows.AuxDocument), upload...)
 }
 
 func hasExpired(d *api.Document, now int64) bool { return d.ExpiresAt != 0 && d.ExpiresAt <= now }
@@ -135,7 +145,7 @@ func (t *Table) reserve(cmd *record.Command, key rows.Key, d *api.Document) stat
 	}
 	serial := t.NextSerial()
 	reservation := below(key, kindReservation, api.ReservedObject(d.Object, serial))
-	t.Rows.Put(reservation, []byte{reserved})
+	t.Rows.Put(reservation, rows.Key{reserved}.Number(t.LatestLoss()))
 	t.Sweeps.At(t.Meta.Now+ReservationLife, state.SweepDocument, reservation)
 	return state.Result{Key: serial}
 }
@@ -144,7 +154,7 @@ func (t *Table) attach(key rows.Key, d *api.Document) state.Result {
 	if i := t.Instances.Get(d.InstanceKey); i == nil || api.TenantOf(i.Model.ID) != api.TenantOf(d.Id) {
 		return state.NotFound(api.NounInstance, d.InstanceKey)
 	}
-	t.Rows.Put(append(append(rows.Aux(d.InstanceKey, rows.AuxDocument), key...), d.Object...), []byte{})
+	t.Rows.Put(attachmentKey(d.InstanceKey, uploadOf(key, d)), []byte{})
 	return state.Result{}
 }
 
@@ -159,6 +169,8 @@ func (t *Table) commit(cmd *record.Command, key rows.Key, d *api.Document) state
 		result = state.Refuse(api.Code_UNAVAILABLE, "the upload took too long; nothing was stored, try again")
 	case standing[0] == revoked:
 		result = state.NotFound(api.NounInstance, d.InstanceKey)
+	case rows.Number(standing[1:]) != t.LatestLoss(): // The repair may have passed this document's place already.
+		result = state.Refuse(api.Code_UNAVAILABLE, "a shard has lost writes during the upload; nothing was stored, try again")
 	default:
 		t.Rows.Put(key, t.Encode(d))
 		t.fileAck(cmd, key)
@@ -208,7 +220,10 @@ func ErasureFor(instance uint64, auxRow rows.Key) *record.Envelope {
 	if auxRow[rows.KindOfAuxAt] != rows.AuxDocument {
 		return nil
 	}
-	upload := auxRow[rows.KindOfAuxAt+1:]
+	return erasureOf(instance, auxRow[rows.KindOfAuxAt+1:])
+}
+
+func erasureOf(instance uint64, upload []byte) *record.Envelope {
 	return &record.Envelope{Slot: rows.LeadingSlot(upload), DocumentErasure: &record.DocumentErasure{Instance: instance, Upload: upload}}
 }
 

@@ -39,6 +39,9 @@ func (e *endWaiters) await(req *api.Request, reply replica.Reply) *api.Response 
 
 // watch is await for a journal that has nothing new.
 func (e *endWaiters) watch(req *api.Request, reply replica.Reply) *api.Response {
+	if e.Shard.LacksRollback(e.Node.Losses()) { // Until then, it has the name of the history that was lost.
+		return api.RefuseForNow(api.Code_UNAVAILABLE, "the shard has not yet logged a loss that was accepted")
+	}
 	if response := e.Shard.Read(req, e.Env.Now()); !response.GetJournal().IsQuiet() {
 		return response
 	}

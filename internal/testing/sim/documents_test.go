@@ -28,6 +28,7 @@ func TestDocumentsOutlastAFailoverASplitAndARestoreUntilTheirErasure(t *testing.
 			keys      []uint64
 			documents []*api.Document
 			backup    string
+			seen      *api.Journal
 		)
 		erased := map[uint64]bool{}
 		eraseAndCheck := func(w *world, key uint64) {
@@ -39,9 +40,13 @@ func TestDocumentsOutlastAFailoverASplitAndARestoreUntilTheirErasure(t *testing.
 				w.must(erased[d.InstanceKey] && found.Code == api.Code_NOT_FOUND || !erased[d.InstanceKey] && proto.Equal(d, found.GetDocument()), "%v reads as %v", d, found)
 			}
 		}
+		chooseStore := func(w *world, proposed uint64) uint64 {
+			return w.sendUntilAnswered(&api.Request{Op: &api.Request_ChooseStore{ChooseStore: &api.ChooseStore{Proposed: proposed}}}, w.nodes...).Key
+		}
 		p := movingPlan(seed, 3)
 		inLife(t, p, 0, "", func(w *world) {
 			keys = w.startParcels(4)
+			w.must(chooseStore(w, 0) == 0 && chooseStore(w, 7) == 7 && chooseStore(w, 8) == 7, "the first store that was proposed has not stayed")
 			w.failOverAndSplit(func() {
 				for n := range 20 {
 					d := w.describeDocument(keys[n%len(keys)])
@@ -51,9 +56,16 @@ func TestDocumentsOutlastAFailoverASplitAndARestoreUntilTheirErasure(t *testing.
 			})
 			eraseAndCheck(w, keys[0])
 			backup = w.awaitBackup(w.beginBackup()).Name
+			w.scan(keys[2])
+			seen = w.journalIn("", keys[2]).GetJournal()
 		})
 		inLife(t, p, 1, backup, func(w *world) {
 			w.clockShift = time.Hour // The first life has taken minutes.
+			w.must(chooseStore(w, 9) == 7, "the restored cluster has another store")
+			w.scan(keys[2])
+			w.scan(keys[2])
+			resumed := w.waitForEvents(keys[2], seen.JournalVersion+1, time.Second)
+			w.must(resumed.Code == api.Code_INVALID_STATE, "a watcher of the lost history got %v", resumed)
 			eraseAndCheck(w, keys[1])
 			discarded := map[string]bool{}
 			_, cluster := w.ask(&api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
