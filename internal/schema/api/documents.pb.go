@@ -516,6 +516,52 @@ func (x *Discard) GetSlot() uint32 {
 	return 0
 }
 
+// ChooseStore is answered with the id of the cluster's store in Response.key. The first id that is proposed stays for good.
+type ChooseStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero only asks.
+	Proposed      uint64 `protobuf:"fixed64,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseStore) Reset() {
+	*x = ChooseStore{}
+	mi := &file_millrace_v1_documents_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseStore) ProtoMessage() {}
+
+func (x *ChooseStore) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_documents_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseStore.ProtoReflect.Descriptor instead.
+func (*ChooseStore) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChooseStore) GetProposed() uint64 {
+	if x != nil {
+		return x.Proposed
+	}
+	return 0
+}
+
 var File_millrace_v1_documents_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_documents_proto_rawDesc = "" +
@@ -558,7 +604,9 @@ const file_millrace_v1_documents_proto_rawDesc = "" +
 	"\bdiscards\x18\x01 \x03(\v2\x14.millrace.v1.DiscardR\bdiscards\"5\n" +
 	"\aDiscard\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slotB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
+	"\x04slot\x18\x02 \x01(\rR\x04slot\")\n" +
+	"\vChooseStore\x12\x1a\n" +
+	"\bproposed\x18\x01 \x01(\x06R\bproposedB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
 var (
 	file_millrace_v1_documents_proto_rawDescOnce sync.Once
@@ -573,7 +621,7 @@ func file_millrace_v1_documents_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_documents_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_millrace_v1_documents_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_millrace_v1_documents_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_millrace_v1_documents_proto_goTypes = []any{
 	(StoreDocument_Step)(0), // 0: millrace.v1.StoreDocument.Step
 	(*Document)(nil),        // 1: millrace.v1.Document
@@ -583,6 +631,7 @@ var file_millrace_v1_documents_proto_goTypes = []any{
 	(*ListDiscards)(nil),    // 5: millrace.v1.ListDiscards
 	(*Discards)(nil),        // 6: millrace.v1.Discards
 	(*Discard)(nil),         // 7: millrace.v1.Discard
+	(*ChooseStore)(nil),     // 8: millrace.v1.ChooseStore
 }
 var file_millrace_v1_documents_proto_depIdxs = []int32{
 	1, // 0: millrace.v1.StoreDocument.document:type_name -> millrace.v1.Document
@@ -606,7 +655,7 @@ func file_millrace_v1_documents_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_documents_proto_rawDesc), len(file_millrace_v1_documents_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

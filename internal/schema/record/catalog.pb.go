@@ -97,6 +97,8 @@ type Change struct {
 	HoldBefore []string           `protobuf:"bytes,179,rep,name=hold_before,json=holdBefore,proto3" json:"hold_before,omitempty"`
 	Index      *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
 	JobLimit   *api.JobLimit      `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
+	// The id of the store of documents; see gateway/documents/marker.go.
+	DocumentStore uint64 `protobuf:"fixed64,425,opt,name=document_store,json=documentStore,proto3" json:"document_store,omitempty"`
 	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
 	LoggedAt int64  `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -268,6 +270,13 @@ func (x *Change) GetJobLimit() *api.JobLimit {
 		return x.JobLimit
 	}
 	return nil
+}
+
+func (x *Change) GetDocumentStore() uint64 {
+	if x != nil {
+		return x.DocumentStore
+	}
+	return 0
 }
 
 func (x *Change) GetLoggedAt() int64 {
@@ -1490,6 +1499,7 @@ type CatalogCommand struct {
 	Suspend     *api.SuspendProcess `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
 	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
 	JobLimit    *api.JobLimit       `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
+	ChooseStore *api.ChooseStore    `protobuf:"bytes,425,opt,name=choose_store,json=chooseStore,proto3" json:"choose_store,omitempty"`
 	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
@@ -1641,6 +1651,13 @@ func (x *CatalogCommand) GetIndex() *api.IndexVariable {
 func (x *CatalogCommand) GetJobLimit() *api.JobLimit {
 	if x != nil {
 		return x.JobLimit
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetChooseStore() *api.ChooseStore {
+	if x != nil {
+		return x.ChooseStore
 	}
 	return nil
 }
@@ -2043,7 +2060,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\"\xcf\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xf7\n" +
 	"\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
@@ -2060,7 +2077,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vhold_before\x18\xb3\x01 \x03(\tR\n" +
 	"holdBefore\x121\n" +
 	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
-	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12\x1b\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12&\n" +
+	"\x0edocument_store\x18\xa9\x03 \x01(\x06R\rdocumentStore\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
@@ -2190,8 +2208,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tselection\x18\x03 \x01(\x06R\tselection\"\xdb\n" +
-	"\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\x99\v\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -2207,7 +2224,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
-	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12\x15\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12<\n" +
+	"\fchoose_store\x18\xa9\x03 \x01(\v2\x18.millrace.v1.ChooseStoreR\vchooseStore\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
 	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x12\x17\n" +
 	"\x06loaded\x18\xb7\x01 \x01(\bR\x06loaded\x129\n" +
@@ -2293,10 +2311,11 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*api.Form)(nil),           // 27: millrace.v1.Form
 	(*api.Definition)(nil),     // 28: millrace.v1.Definition
 	(*api.SuspendProcess)(nil), // 29: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 30: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 31: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 32: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 33: millrace.v1.Deployment
+	(*api.ChooseStore)(nil),    // 30: millrace.v1.ChooseStore
+	(*api.Drain)(nil),          // 31: millrace.v1.Drain
+	(*api.SaveTenant)(nil),     // 32: millrace.v1.SaveTenant
+	(*SignOut)(nil),            // 33: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),     // 34: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -2330,24 +2349,25 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	29, // 28: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
 	20, // 29: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
 	21, // 30: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
-	15, // 31: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	17, // 32: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	30, // 33: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	16, // 34: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	15, // 35: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	2,  // 36: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	22, // 37: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	31, // 38: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	32, // 39: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	24, // 40: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	1,  // 41: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	33, // 42: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	18, // 43: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	30, // 31: millrace.record.v1.CatalogCommand.choose_store:type_name -> millrace.v1.ChooseStore
+	15, // 32: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	17, // 33: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	31, // 34: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	16, // 35: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	15, // 36: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	2,  // 37: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	22, // 38: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	32, // 39: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	33, // 40: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	24, // 41: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	1,  // 42: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	34, // 43: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	18, // 44: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

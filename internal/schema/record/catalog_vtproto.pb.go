@@ -50,6 +50,14 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DocumentStore != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DocumentStore))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.JobLimit != nil {
 		size, err := m.JobLimit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1481,6 +1489,18 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChooseStore != nil {
+		size, err := m.ChooseStore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.JobLimit != nil {
 		size, err := m.JobLimit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2216,6 +2236,9 @@ func (m *Change) SizeVT() (n int) {
 		l = m.JobLimit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DocumentStore != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2744,6 +2767,10 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	}
 	if m.JobLimit != nil {
 		l = m.JobLimit.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChooseStore != nil {
+		l = m.ChooseStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3980,6 +4007,16 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 425:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DocumentStore", wireType)
+			}
+			m.DocumentStore = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DocumentStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7442,6 +7479,42 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 				m.JobLimit = &api.JobLimit{}
 			}
 			if err := m.JobLimit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 425:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChooseStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChooseStore == nil {
+				m.ChooseStore = &api.ChooseStore{}
+			}
+			if err := m.ChooseStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -150,6 +150,60 @@ func (x *DocumentErasure) GetUpload() []byte {
 	return nil
 }
 
+// DocumentAttachment repeats to an instance that a document names it. It writes the same row each time, or is answered with a DocumentErasure.
+type DocumentAttachment struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	// As in DocumentErasure.
+	Upload        []byte `protobuf:"bytes,2,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DocumentAttachment) Reset() {
+	*x = DocumentAttachment{}
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentAttachment) ProtoMessage() {}
+
+func (x *DocumentAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentAttachment.ProtoReflect.Descriptor instead.
+func (*DocumentAttachment) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DocumentAttachment) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *DocumentAttachment) GetUpload() []byte {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
 // Answer is what a request id was first answered with.
 type Answer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +222,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +234,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +247,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -265,7 +319,7 @@ type KeptID struct {
 
 func (x *KeptID) Reset() {
 	*x = KeptID{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +331,7 @@ func (x *KeptID) String() string {
 func (*KeptID) ProtoMessage() {}
 
 func (x *KeptID) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +344,7 @@ func (x *KeptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptID.ProtoReflect.Descriptor instead.
 func (*KeptID) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeptID) GetReaches() []*Reach {
@@ -379,7 +433,7 @@ type RecoveredSignal struct {
 
 func (x *RecoveredSignal) Reset() {
 	*x = RecoveredSignal{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +445,7 @@ func (x *RecoveredSignal) String() string {
 func (*RecoveredSignal) ProtoMessage() {}
 
 func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +458,7 @@ func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredSignal.ProtoReflect.Descriptor instead.
 func (*RecoveredSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveredSignal) GetName() string {
@@ -455,7 +509,7 @@ type InstanceQuery struct {
 
 func (x *InstanceQuery) Reset() {
 	*x = InstanceQuery{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +521,7 @@ func (x *InstanceQuery) String() string {
 func (*InstanceQuery) ProtoMessage() {}
 
 func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +534,7 @@ func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceQuery.ProtoReflect.Descriptor instead.
 func (*InstanceQuery) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InstanceQuery) GetReach() *Reach {
@@ -517,7 +571,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +583,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +596,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -577,6 +631,9 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x14\n" +
 	"\x05batch\x18\x04 \x01(\x04R\x05batch\"E\n" +
 	"\x0fDocumentErasure\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x16\n" +
+	"\x06upload\x18\x02 \x01(\fR\x06upload\"H\n" +
+	"\x12DocumentAttachment\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x16\n" +
 	"\x06upload\x18\x02 \x01(\fR\x06upload\"\xb5\x01\n" +
 	"\x06Answer\x12\x10\n" +
@@ -629,23 +686,24 @@ func file_millrace_record_v1_retention_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_retention_proto_rawDescData
 }
 
-var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_millrace_record_v1_retention_proto_goTypes = []any{
-	(*Erasure)(nil),         // 0: millrace.record.v1.Erasure
-	(*DocumentErasure)(nil), // 1: millrace.record.v1.DocumentErasure
-	(*Answer)(nil),          // 2: millrace.record.v1.Answer
-	(*KeptID)(nil),          // 3: millrace.record.v1.KeptID
-	(*RecoveredSignal)(nil), // 4: millrace.record.v1.RecoveredSignal
-	(*InstanceQuery)(nil),   // 5: millrace.record.v1.InstanceQuery
-	(*Settings)(nil),        // 6: millrace.record.v1.Settings
-	(*Reach)(nil),           // 7: millrace.record.v1.Reach
-	(*api.Delivery)(nil),    // 8: millrace.v1.Delivery
+	(*Erasure)(nil),            // 0: millrace.record.v1.Erasure
+	(*DocumentErasure)(nil),    // 1: millrace.record.v1.DocumentErasure
+	(*DocumentAttachment)(nil), // 2: millrace.record.v1.DocumentAttachment
+	(*Answer)(nil),             // 3: millrace.record.v1.Answer
+	(*KeptID)(nil),             // 4: millrace.record.v1.KeptID
+	(*RecoveredSignal)(nil),    // 5: millrace.record.v1.RecoveredSignal
+	(*InstanceQuery)(nil),      // 6: millrace.record.v1.InstanceQuery
+	(*Settings)(nil),           // 7: millrace.record.v1.Settings
+	(*Reach)(nil),              // 8: millrace.record.v1.Reach
+	(*api.Delivery)(nil),       // 9: millrace.v1.Delivery
 }
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
-	7, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
-	8, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	7, // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
-	7, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
+	8, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
+	9, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
+	8, // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
+	8, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -665,7 +723,7 @@ func file_millrace_record_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_retention_proto_rawDesc), len(file_millrace_record_v1_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
