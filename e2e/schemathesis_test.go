@@ -69,7 +69,7 @@ func (d endpoint) furnish() (all []rest.Key) {
 
 func TestSchemathesisFindsNo500(t *testing.T) {
 	t.Parallel()
-	c := found(t, 3, "--backup-dir", t.TempDir())
+	c := found(t, 3, "--backup-dir", t.TempDir(), "--documents", t.TempDir())
 	dir := t.TempDir()
 	keys, err := json.Marshal(c.endpoint(0).furnish())
 	require.NoError(t, err)

@@ -77,7 +77,8 @@ func read(t *testing.T, s *Service, d *api.Document) api.Code {
 func TestANodeWithAnotherStoreNeitherAcknowledgesNorForgets(t *testing.T) {
 	c := &cluster{name: "live"}
 	private := t.TempDir()
-	right, wrong := c.node(t, t.TempDir()), c.node(t, private)
+	right := c.node(t, t.TempDir())
+	wrong := c.node(t, private)
 	require.Equal(t, api.Code_OK, upload(t, right))
 	require.Equal(t, api.Code_UNAVAILABLE, upload(t, wrong))
 	require.Equal(t, api.Code_UNAVAILABLE, read(t, wrong, c.document))
