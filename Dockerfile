@@ -5,7 +5,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION
-RUN CGO_ENABLED=0 go build -trimpath -buildvcs=false -ldflags "-X github.com/millrace-io/millrace/internal/platform/version.release=${VERSION}" \
+RUN CGO_ENABLED=0 go build -trimpath -buildvcs=false -ldflags "-s -X github.com/millrace-io/millrace/internal/platform/version.release=${VERSION}" \
     -o /out/millrace ./cmd/millrace && mkdir /out/data
 # An upgrade needs the earlier release's binary, whose source is in git's history.
 RUN scripts/build-earlier.sh /out || [ $? = 3 ]

@@ -26,4 +26,4 @@ source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
 git archive "$commit" | tar -x -C "$source"
 CGO_ENABLED=0 go build -C "$source" -trimpath -buildvcs=false -o "$target" \
-	-ldflags "-X github.com/millrace-io/millrace/internal/platform/version.release=$name-$(printf %.8s "$commit")" ./cmd/millrace
+	-ldflags "-s -X github.com/millrace-io/millrace/internal/platform/version.release=$name-$(printf %.8s "$commit")" ./cmd/millrace
