@@ -141,7 +141,7 @@ func (g *gathering) askShards(slots keys.Range, take func(keys.Range, *api.Respo
 
 // refusesWholeRead reports whether a shard's answer, which may be nil, is one that asking again would not change.
 func refusesWholeRead(response *api.Response) bool {
-	return response.GetCode() == api.Code_TOO_LARGE || response.GetCode() == api.Code_INVALID_STATE
+	return response.GetCode() == api.Code_TOO_LARGE || response.GetCode() == api.Code_INVALID_STATE || response.IsOverQuota()
 }
 
 // take notes a shard's answer, and returns the first slot that is still to be asked for.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,8 +20,25 @@ func (c *check) tenantID(id string) {
 	}
 }
 
+func (c *check) saveTenant(op *api.SaveTenant) {
+	c.tenantID(op.Tenant.GetId())
+	if op.OnlyQuota {
+		op.Exists = true
+	} else {
+		c.tenant(op.Tenant)
+	}
+	bound := func(name string, value, most int64) {
+		if value < 0 || value > most {
+			c.invalid("%s is %d: it must be from 1 to %d", name, value, most)
+		}
+	}
+	quota := op.Tenant.GetQuota()
+	bound("startsPerSecond", quota.GetStartsPerSecond(), api.MaxQuotaRate)
+	bound("storedBytes", quota.GetStoredBytes(), math.MaxInt64)
+	bound("searchMillisPerSecond", quota.GetSearchMillisPerSecond(), api.MaxQuotaRate)
+}
+
 func (c *check) tenant(t *api.Tenant) {
-	c.tenantID(t.GetId())
 	if id := t.GetId(); id == "." || id == ".." || id == "search" {
 		c.invalid("the path /v2/tenants/%s could not name this tenant: choose another id", id)
 	}

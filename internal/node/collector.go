@@ -22,6 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/shardhost/quota"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
@@ -109,6 +110,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.queues(api.MergeQueues(append(c.engine.Counters.Queues(h.Replicas), h.Workers...)))
 	s.processes(c.engine.Counters.Totals(h.Replicas))
+	s.tenants(&c.engine.Counters.Tenants)
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
 		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, &c.engine.Counters)
@@ -297,6 +299,21 @@ func (s scrape) processes(totals map[string]view.Total) {
 func (s scrape) process(t view.Total) {
 	s.gauge("instances_live", "Instances that have not ended, on the shards that this node leads.", float64(t.Instances))
 	s.gauge("incidents_open", "Incidents that are open, on the shards that this node leads.", float64(t.Incidents))
+}
+
+func (s scrape) tenants(usage *quota.Usage) {
+	for tenant, bytes := range usage.StoredBytes() {
+		scrape{s.out, prometheus.Labels{}}.in(tenant).gauge("tenant_stored_bytes", "The tenant's journals on the shards that this node leads, as its quota counts them.", float64(bytes))
+	}
+	for tenant, use := range usage.All() {
+		of := scrape{s.out, prometheus.Labels{}}.in(tenant)
+		of.counter("tenant_starts_total", "Starts that shards led by this node have counted towards the tenant's quota.", float64(use.Starts.Load()))
+		of.counter("tenant_search_seconds_total", "Time that they have spent on its searches, counts and statistics.", time.Duration(use.SearchTime.Load()).Seconds())
+		const refusals, help = "tenant_refusals_total", "Requests that they have refused because of one of its quotas."
+		s.with("quota", "starts").in(tenant).counter(refusals, help, float64(use.RefusedForStarts.Load()))
+		s.with("quota", "stored_bytes").in(tenant).counter(refusals, help, float64(use.RefusedForBytes.Load()))
+		s.with("quota", "search_time").in(tenant).counter(refusals, help, float64(use.RefusedForSearches.Load()))
+	}
 }
 
 func (s scrape) tally(t shard.Tally) {

@@ -81,7 +81,7 @@ type (
 		LacksModelOf(r *record.Resolution) bool
 	}
 	changeReads interface {
-		Listen(f func(key uint64, inst *process.Instance))
+		Listen(f func(key uint64, inst *process.Instance, journalBytes int))
 		LastChange() uint64
 		TrimmedChange() uint64
 		AppendChanges(dst []Change, row uint64) []Change

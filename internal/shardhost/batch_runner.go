@@ -44,7 +44,7 @@ func (b *batchRunner) poll() {
 		return
 	}
 	search := &api.Search{Kind: api.Search_INSTANCES, Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: targetsPerSlice}
-	b.leader.reads.Search(search, part.LastBlock+1, func(reply *wire.Reply) {
+	b.leader.reads.Search(search, part.LastBlock+1, nil, func(reply *wire.Reply) {
 		if reply.GetResponse().GetCode() == api.Code_TOO_LARGE {
 			slice.Refusal = reply.Response.Detail
 			b.propose(slice)

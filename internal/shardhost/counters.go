@@ -9,12 +9,15 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/shardhost/quota"
 	"github.com/millrace-io/millrace/internal/view"
 )
 
 // Counters sum what a node's shards did while it led them, so the counters of all nodes add up to the
 // cluster's work. They are safe on any goroutine.
 type Counters struct {
+	Tenants quota.Usage
+
 	mu    sync.Mutex
 	tally shard.Tally
 	// viewLags has the replicas whose views are behind, by shard, led here or not.

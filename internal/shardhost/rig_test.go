@@ -32,10 +32,11 @@ const (
 
 // A rig is a leader's replica.Env and Node, on a clock that the test moves.
 type rig struct {
-	t     testing.TB
-	clock *looptest.Manual
-	rows  *store.Store
-	host  *Host
+	tenants []*api.Tenant
+	t       testing.TB
+	clock   *looptest.Manual
+	rows    *store.Store
+	host    *Host
 	// parsers, if set, are those of the next host.
 	parsers *scheduler.Parsers
 
@@ -212,6 +213,8 @@ func (r *rig) ProcessID(definition uint64) string {
 func (r *rig) Supply(_ uint64, jobType string, available bool, _ int32) {
 	r.supplied[jobType] = available
 }
+
+func (r *rig) Tenants() []*api.Tenant { return r.tenants }
 
 func (*rig) JobLimit(string) *api.JobLimit { return nil }
 

@@ -27,7 +27,7 @@ const (
 
 // onStep is all that the view does on the write path. It computes the instance's index entry and the step's note for
 // the statistics while the instance is in memory, which saves folding its journal again later.
-func (v *View) onStep(key uint64, inst *process.Instance) {
+func (v *View) onStep(key uint64, inst *process.Instance, journalBytes int) {
 	from := len(v.pending.entries)
 	note := v.statistics.noteOf(inst)
 	v.statistics.enqueue(key, note)
@@ -38,7 +38,7 @@ func (v *View) onStep(key uint64, inst *process.Instance) {
 	case inst == nil || inst.Breadth() > maxEagerBreadth || v.wouldReadSnapshot(inst):
 		v.pending.addUnknown(key)
 	default:
-		v.pending.add(key, inst, v.shard.ProcessSettings())
+		v.pending.add(key, inst, journalBytes, v.shard.ProcessSettings())
 	}
 	v.recordDelta(key, v.pending.entries[from:], note)
 }
@@ -88,9 +88,9 @@ type queuedStep struct {
 	from, to uint32
 }
 
-func (b *batch) add(key uint64, inst *process.Instance, settings *record.ProcessSettings) {
+func (b *batch) add(key uint64, inst *process.Instance, journalBytes int, settings *record.ProcessSettings) {
 	from := len(b.entries)
-	b.appendEntry(inst, settings)
+	b.appendEntry(inst, journalBytes, settings)
 	b.enqueue(key, from)
 }
 
@@ -99,7 +99,7 @@ func (b *batch) addUnknown(key uint64) { b.enqueue(key, len(b.entries)) }
 
 // addFolded computes an instance's entry from its journal at once, so that the caller sees what that costs.
 func (b *batch) addFolded(key uint64, s *shard.Shard) {
-	if !s.Visit(key, func(kept shard.Kept) { b.add(key, kept.Instance, s.ProcessSettings()) }) {
+	if !s.Visit(key, func(kept shard.Kept) { b.add(key, kept.Instance, kept.JournalBytes(), s.ProcessSettings()) }) {
 		b.addUnknown(key)
 	}
 }
@@ -109,7 +109,7 @@ func (b *batch) enqueue(key uint64, from int) {
 	b.steps = append(b.steps, queuedStep{keys.Age(key), uint32(from), uint32(len(b.entries))})
 }
 
-func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSettings) {
+func (b *batch) appendEntry(inst *process.Instance, journalBytes int, settings *record.ProcessSettings) {
 	b.terms = b.terms[:0]
 	add := func(kind index.Kind, value int) {
 		b.terms = append(b.terms, index.NewTerm(kind, inst.DefinitionKey, uint64(value)))
@@ -124,6 +124,9 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 		add(index.Irregular, 2*int(inst.ShownState())+1)
 	} else if inst.IsIrregular() {
 		add(index.Irregular, 2*int(inst.ShownState()))
+	}
+	if journalBytes > MinInstanceBytes {
+		add(index.Size, sizeClassOf(journalBytes))
 	}
 	hasTasks := false
 	inst.CountFacts(func(fact process.Fact, count int) {
@@ -182,7 +185,7 @@ func (b *batch) updates(s *shard.Shard) []index.Update {
 		entry := b.entries[n.from:n.to]
 		if len(entry) == 0 {
 			from := len(b.entries)
-			s.Visit(key, func(kept shard.Kept) { b.appendEntry(kept.Instance, s.ProcessSettings()) })
+			s.Visit(key, func(kept shard.Kept) { b.appendEntry(kept.Instance, kept.JournalBytes(), s.ProcessSettings()) })
 			entry = b.entries[from:]
 		}
 		b.sorted = append(b.sorted, index.Update{Key: key, Entry: entry})

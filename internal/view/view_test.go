@@ -44,7 +44,7 @@ func TestAStalledViewHoldsLittleAndCatchesUp(t *testing.T) {
 	f := newFixture(t)
 	key := f.startOrders(1)[0]
 	for range maxPending {
-		f.onStep(key, nil)
+		f.onStep(key, nil, 0)
 	}
 	f.startOrders(2 * foldsPerSlice)
 	require.Empty(t, f.pending.steps)

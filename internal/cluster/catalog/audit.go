@@ -51,6 +51,8 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "REMOVE_JOB_LIMIT", []string{"job type " + api.Bare(c.JobLimit.Type)}
 	case c.JobLimit != nil:
 		return "SET_JOB_LIMIT", []string{"job type " + api.Bare(c.JobLimit.Type), c.JobLimit.InWords()}
+	case c.Tenant.GetQuota() != nil:
+		return "SAVE_TENANT", []string{"tenant " + c.Tenant.Id, c.Tenant.Quota.InWords()}
 	case c.Tenant != nil:
 		return "SAVE_TENANT", []string{"tenant " + c.Tenant.Id}
 	case c.Backup:

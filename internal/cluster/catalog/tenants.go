@@ -10,9 +10,9 @@ import (
 
 var onlyDefaultTenant = []*api.Tenant{{Id: api.DefaultTenant, Name: "Default"}}
 
-// Tenants returns the default tenant, and the others in the order of their creation. The caller must not change the list.
+// Tenants returns the default tenant, and the others in the order of their creation. The caller must not change the list. m may be nil.
 func (m *Map) Tenants() []*api.Tenant {
-	if m.tenants == nil {
+	if m == nil || m.tenants == nil {
 		return onlyDefaultTenant
 	}
 	return m.tenants
@@ -50,7 +50,8 @@ func noSuchTenant(id string) *api.Response {
 // saveTenant creates or changes a tenant, by adding to change.
 func (m *StateMachine) saveTenant(op *api.SaveTenant, change *record.Change) (*api.Deployment, *api.Response) {
 	id := op.Tenant.GetId()
-	switch exists := m.current.tenantAt(id) >= 0; {
+	at := m.current.tenantAt(id)
+	switch exists := at >= 0; {
 	case op.Exists && !exists:
 		return nil, noSuchTenant(id)
 	case exists && !op.Exists:
@@ -59,6 +60,14 @@ func (m *StateMachine) saveTenant(op *api.SaveTenant, change *record.Change) (*a
 		return nil, api.Failure(api.Code_TOO_LARGE, "a cluster can have at most %d tenants", api.MaxTenants)
 	}
 	change.Tenant = op.Tenant
+	if at >= 0 {
+		described := op.Tenant
+		limited := m.current.Tenants()[at]
+		if op.OnlyQuota {
+			described, limited = limited, described
+		}
+		change.Tenant = &api.Tenant{Id: id, Name: described.Name, Description: described.Description, Quota: limited.Quota}
+	}
 	return new(api.Deployment), nil
 }
 

@@ -23,20 +23,22 @@ type jobLimitRequest struct {
 	TenantID  string `json:"tenantId,omitempty"`
 }
 
-func setJobLimit(c *call, b *jobLimitRequest) *api.Request {
-	bound := func(name string, given *int32) int32 {
-		if given == nil {
-			return 0
-		}
-		if *given == 0 {
-			c.invalid("%s is 0: give at least 1, or leave it out for no bound", name)
-		}
-		return *given
+// optionalBound returns zero for a bound that is left out, and refuses one that is given as zero.
+func optionalBound[N int32 | int64](c *call, name string, given *N) N {
+	if given == nil {
+		return 0
 	}
+	if *given == 0 {
+		c.invalid("%s is 0: give at least 1, or leave it out for no bound", name)
+	}
+	return *given
+}
+
+func setJobLimit(c *call, b *jobLimitRequest) *api.Request {
 	if b.PerSecond == nil && b.MaxActive == nil {
 		c.invalid("the limit is empty: give perSecond, maxActive or both")
 	}
-	limit := &api.JobLimit{Type: c.r.PathValue("type"), PerSecond: bound("perSecond", b.PerSecond), MaxActive: bound("maxActive", b.MaxActive)}
+	limit := &api.JobLimit{Type: c.r.PathValue("type"), PerSecond: optionalBound(c, "perSecond", b.PerSecond), MaxActive: optionalBound(c, "maxActive", b.MaxActive)}
 	return &api.Request{Tenant: b.TenantID, Op: &api.Request_SetJobLimit{SetJobLimit: limit}}
 }
 

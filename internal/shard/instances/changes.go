@@ -20,7 +20,7 @@ type ChangeLog struct {
 
 	// pending holds the encoded changes of the current commit.
 	pending  []byte
-	listener func(uint64, *process.Instance)
+	listener func(key uint64, inst *process.Instance, journalBytes int)
 }
 
 // A Change says that a step added some events to an instance's journal, and so took it to a version.
@@ -69,14 +69,16 @@ func appendDecoded(dst []Change, row []byte) []Change {
 
 // Listen has the shard call f with an instance after each of its steps, and with nil
 // once it is deleted. f must not keep the instance, call the shard, or read anything that is charged to the meter.
-func (cl *ChangeLog) Listen(f func(key uint64, inst *process.Instance)) { cl.listener = f }
+func (cl *ChangeLog) Listen(f func(key uint64, inst *process.Instance, journalBytes int)) {
+	cl.listener = f
+}
 
 // addStep records the events that an instance has gained since it was last reported.
 func (cl *ChangeLog) addStep(i *Instance) {
 	if i.Version < i.reportedVersion {
 		panic(fmt.Sprintf("shard: the journal of instance %d went back from version %d to %d", i.Key, i.reportedVersion, i.Version))
 	}
-	cl.add(Change{Instance: i.Key, Version: i.Version, Events: i.Version - i.reportedVersion}, i.Instance)
+	cl.add(Change{Instance: i.Key, Version: i.Version, Events: i.Version - i.reportedVersion}, i.Instance, i.JournalBytes())
 	i.reportedVersion = i.Version
 }
 
@@ -85,13 +87,13 @@ func (cl *ChangeLog) addDeletion(instance uint64, tombstone *record.Tombstone) {
 	if tombstone != nil {
 		cl.Rows.Put(tombstoneKey(instance), cl.Encode(tombstone))
 	}
-	cl.add(Change{Instance: instance, Erased: tombstone != nil}, nil)
+	cl.add(Change{Instance: instance, Erased: tombstone != nil}, nil, 0)
 }
 
-func (cl *ChangeLog) add(c Change, inst *process.Instance) {
+func (cl *ChangeLog) add(c Change, inst *process.Instance, journalBytes int) {
 	cl.pending = appendEncoded(cl.pending, c)
 	if cl.listener != nil {
-		cl.listener(c.Instance, inst)
+		cl.listener(c.Instance, inst, journalBytes)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost/leasing"
+	"github.com/millrace-io/millrace/internal/shardhost/quota"
 	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
 	"github.com/millrace-io/millrace/internal/shardhost/sender"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
@@ -70,6 +71,7 @@ type Reader struct {
 	sender    *sender.Sender
 	scheduler *scheduler.Scheduler
 	jobs      *leasing.Leaser
+	quotas    *quota.Enforcer
 
 	versionWaiters versionWaiters
 	endWaiters     endWaiters
@@ -83,8 +85,8 @@ type Reader struct {
 }
 
 // NewReader returns the Reader of a term.
-func NewReader(t *term.Term, sender *sender.Sender, scheduler *scheduler.Scheduler, jobs *leasing.Leaser) *Reader {
-	r := &Reader{Term: t, sender: sender, scheduler: scheduler, jobs: jobs}
+func NewReader(t *term.Term, sender *sender.Sender, scheduler *scheduler.Scheduler, jobs *leasing.Leaser, quotas *quota.Enforcer) *Reader {
+	r := &Reader{Term: t, sender: sender, scheduler: scheduler, jobs: jobs, quotas: quotas}
 	r.small = fair.NewQueue(t.Runtime, t.Loop, smallReadLimits)
 	r.large = fair.NewQueue(t.Runtime, t.Loop, largeReadLimits)
 	r.versionWaiters = versionWaiters{Reader: r}
@@ -185,14 +187,8 @@ func (r *Reader) askAtOnce(req *api.Request, reply replica.Reply) {
 // ask schedules any read.
 func (r *Reader) ask(req *api.Request, reply replica.Reply) {
 	switch op := req.Op.(type) {
-	case *api.Request_Search:
-		r.Search(op.Search, 0, reply)
-	case *api.Request_Count:
-		if op.Count.Statistics != nil {
-			r.readStatistics(op.Count, reply)
-		} else {
-			r.count(op.Count, reply)
-		}
+	case *api.Request_Search, *api.Request_Count:
+		r.askIndex(req, reply)
 	case *api.Request_ReadFeed:
 		r.readFeed(op.ReadFeed, reply)
 	case *api.Request_GetView:
@@ -207,6 +203,20 @@ func (r *Reader) ask(req *api.Request, reply replica.Reply) {
 		} else {
 			r.readNow(req, reply)
 		}
+	}
+}
+
+// askIndex schedules a search or a count, unless its tenant has used up its time for those.
+func (r *Reader) askIndex(req *api.Request, reply replica.Reply) {
+	switch meter, refusal := r.quotas.AdmitSearch(req); {
+	case refusal != nil:
+		sendAnswer(reply, refusal)
+	case req.GetSearch() != nil:
+		r.Search(req.GetSearch(), 0, meter, reply)
+	case req.GetCount().Statistics != nil:
+		r.readStatistics(req.GetCount(), meter, reply)
+	default:
+		r.count(req.GetCount(), meter, reply)
 	}
 }
 
@@ -372,6 +382,17 @@ func (r *indexRead) statisticsAreReady() bool {
 	return r.View.StatisticsReflect(r.change)
 }
 
+// metered returns a slice that charges its cost to a meter, unless it has only waited.
+func (r *indexRead) metered(meter quota.Meter, slice func() (time.Duration, bool)) func() (time.Duration, bool) {
+	return func() (time.Duration, bool) {
+		cost, done := slice()
+		if !r.behind {
+			meter.Charge(cost, r.Runtime.Now())
+		}
+		return cost, done
+	}
+}
+
 func (r *indexRead) drop(why fair.Reason) {
 	if why == fair.TimedOut && r.behind {
 		r.reply(&wire.Reply{Status: wire.Reply_NOT_YET})
@@ -380,7 +401,7 @@ func (r *indexRead) drop(why fair.Reason) {
 	}
 }
 
-func (r *Reader) count(req *api.Count, reply replica.Reply) {
+func (r *Reader) count(req *api.Count, meter quota.Meter, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
 	}
@@ -397,7 +418,7 @@ func (r *Reader) count(req *api.Count, reply replica.Reply) {
 		}
 		return sendAnswer(reply, &api.Response{Result: &api.Response_Counts{Counts: counts}}), true
 	}
-	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
+	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: read.metered(meter, slice), Drop: read.drop})
 }
 
 func (r *Reader) owesRecount() bool {
@@ -407,7 +428,7 @@ func (r *Reader) owesRecount() bool {
 	return r.View.StatisticsGeneration() < r.minGeneration
 }
 
-func (r *Reader) readStatistics(req *api.Count, reply replica.Reply) {
+func (r *Reader) readStatistics(req *api.Count, meter quota.Meter, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
 	}
@@ -422,7 +443,7 @@ func (r *Reader) readStatistics(req *api.Count, reply replica.Reply) {
 		response := statistics.Step()
 		return statistics.Cost() + sendAnswer(reply, response), response != nil
 	}
-	r.large.Add(statisticsFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
+	r.large.Add(statisticsFlow, &fair.Task{Bytes: req.SizeVT(), Slice: read.metered(meter, slice), Drop: read.drop})
 }
 
 type searchRead struct {
@@ -434,12 +455,12 @@ type searchRead struct {
 }
 
 // Search schedules a search. For blockLimit, see view.Search.BlockLimit.
-func (r *Reader) Search(req *api.Search, blockLimit uint64, reply replica.Reply) {
+func (r *Reader) Search(req *api.Search, blockLimit uint64, meter quota.Meter, reply replica.Reply) {
 	if r.refusesPosition(req.MinPosition, reply) {
 		return
 	}
 	read := &searchRead{indexRead: r.newIndexRead(req.MinPosition, reply), req: req, blockLimit: blockLimit}
-	r.large.Add(firstSearchFlow+flowOfSearch(req), &fair.Task{Bytes: req.SizeVT(), Slice: read.slice, Drop: read.drop})
+	r.large.Add(firstSearchFlow+flowOfSearch(req), &fair.Task{Bytes: req.SizeVT(), Slice: read.metered(meter, read.slice), Drop: read.drop})
 }
 
 // flowOfSearch gives the same flow to searches of the same form, whatever values they look for. They tend to cost

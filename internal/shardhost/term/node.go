@@ -36,6 +36,8 @@ type Node interface {
 	ProcessID(definition uint64) string
 	// Supply says whether a shard that this node leads has jobs of a type to hand out, and their highest priority.
 	Supply(shard uint64, jobType string, available bool, priority int32)
+	// Tenants returns those of the node's catalog, with their quotas. One that has changed is another pointer.
+	Tenants() []*api.Tenant
 	// JobLimit returns the limit of a job type by the node's catalog, or nil.
 	JobLimit(jobType string) *api.JobLimit
 	// CountLeases asks the shard that has some slots how many jobs of a type workers hold. done may run on any loop.

@@ -22,6 +22,7 @@ const (
 	Timer                   // the hour in which a timer is due
 	Value                   // a hash of the name and the value of an indexed variable, of a child's root or business id, or of who may do a task
 	Irregular               // the instance has had an incident or a migration: twice its api.State, plus one for an incident
+	Size                    // the size class of a journal that is not small
 )
 
 // Traits are true of a whole instance, and are part of each of its terms that has a definition. So instances that

@@ -80,8 +80,8 @@ func (x *Index) rewrite(old Page, updates []Update) {
 		if delta.Term.Kind() != Value {
 			x.batch.add(delta)
 		}
-		// Timer terms are only counted, never searched, so they need no bitmap.
-		if gained := delta.Instances > 0; delta.Term.Kind() != Timer && (gained || delta.Instances < 0 && !page.has(delta.Term)) {
+		// Timer and Size terms are only counted, never searched, so they need no bitmap.
+		if gained := delta.Instances > 0; delta.Term.Kind() != Timer && delta.Term.Kind() != Size && (gained || delta.Instances < 0 && !page.has(delta.Term)) {
 			x.mark(delta.Term, page.Number, gained)
 		}
 	}
