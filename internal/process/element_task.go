@@ -277,6 +277,11 @@ func (r *Runner) UpdateJob(inst *Instance, c Cause, req *api.UpdateJob) ([]byte,
 	case req.Timeout != nil && end != 0:
 		e.number |= setsLeaseEnd
 	}
+	if req.NextLeaseToken != nil { // An activation can come in the middle of a run.
+		e.element = t.element
+		e.subject = t.id
+		return r.noteAlone(inst, &c, &e), nil
+	}
 	r.begin(inst, &c)
 	r.emitAbout(t, &e)
 	return r.finish(), nil
