@@ -555,7 +555,9 @@ type Restoration struct {
 	Began int64 `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
 	Until int64 `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
 	// The founder's --restore-at, or zero.
-	AskedFor      int64 `protobuf:"varint,8,opt,name=asked_for,json=askedFor,proto3" json:"asked_for,omitempty"`
+	AskedFor int64 `protobuf:"varint,8,opt,name=asked_for,json=askedFor,proto3" json:"asked_for,omitempty"`
+	// The cluster was a standby, and has claimed the place of the one that was backed up.
+	Promoted      bool `protobuf:"varint,9,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *Restoration) GetAskedFor() int64 {
 		return x.AskedFor
 	}
 	return 0
+}
+
+func (x *Restoration) GetPromoted() bool {
+	if x != nil {
+		return x.Promoted
+	}
+	return false
 }
 
 type Member struct {
@@ -2110,7 +2119,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xd6\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf2\x01\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
@@ -2121,7 +2130,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
-	"\tasked_for\x18\b \x01(\x03R\baskedFor\"\xb6\x04\n" +
+	"\tasked_for\x18\b \x01(\x03R\baskedFor\x12\x1a\n" +
+	"\bpromoted\x18\t \x01(\bR\bpromoted\"\xb6\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +

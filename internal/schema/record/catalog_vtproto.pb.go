@@ -590,6 +590,16 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Promoted {
+		i--
+		if m.Promoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AskedFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedFor))
 		i--
@@ -2312,6 +2322,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.AskedFor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedFor))
+	}
+	if m.Promoted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4438,6 +4451,26 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Promoted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
