@@ -27,6 +27,18 @@ func TestOnlyOneOfTwoStandbysIsPromoted(t *testing.T) {
 	promoteTwoAtOnce(t, t.TempDir())
 }
 
+// It would serve its stale rows, and report a promotion that has claimed nothing.
+func TestARestoredClusterRefusesToRunAsAStandby(t *testing.T) {
+	t.Parallel()
+	backups := t.TempDir()
+	found(t, 1, "--backup-dir", backups, "--backup-every", "300ms").endpoint(0).awaitPoint(backups)
+	drill := found(t, 1, "--restore", backups)
+	n := drill.Nodes[0]
+	n.Kill()
+	n.Flags[slices.Index(n.Flags, "--restore")] = "--standby-of"
+	require.Contains(t, drill.refusesToRun(n), "has never been a standby")
+}
+
 // awaitStandby returns once all nodes have loaded a point that begins from now on.
 func (c *cluster) awaitStandby() {
 	now := time.Now()

@@ -91,8 +91,10 @@ func From(config Config, b *backup.Backup) (*Origin, error) {
 // Undecided returns the origin of a standby's node, which takes whichever backup the founder chooses.
 func Undecided(config Config) *Origin { return &Origin{config: config} }
 
+func (c Config) isStandby() bool { return c.TakePart != nil }
+
 func (c Config) flag() string {
-	if c.TakePart != nil {
+	if c.isStandby() {
 		return "--standby-of"
 	}
 	return "--restore"
@@ -129,6 +131,7 @@ func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Pl
 	first.Restored.Began = o.Began
 	first.Restored.Until = o.Until
 	first.Restored.AskedFor = max(0, o.config.At.UnixMilli())
+	first.Restored.Promoted = o.config.isStandby()
 	first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
 	return nil
 }
@@ -155,7 +158,7 @@ func (o *Origin) Fill(cache *catalog.LocalCache, again func()) (mustWait bool, e
 		if m.Founding() == nil {
 			cache.Add(1, o.catalog.ResourceChanges())
 		}
-	case o.Backup == nil && m.Restored() == nil:
+	case o.Backup == nil && !m.Restored().GetPromoted():
 		return false, fmt.Errorf("this node is a member of cluster %s, which has never been a standby: leave --standby-of out, "+
 			"or start all nodes of the standby on empty --data folders, with a --join list of their own", m.ClusterName())
 	case o.Backup != nil && !o.mayHaveMeant(m.Restored()):
