@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -192,4 +196,48 @@ func TestALimitHoldsBackNoOtherTenantsJobsOfTheSameType(t *testing.T) {
 			w.must(w.now-began < time.Second, "a second brought %d jobs", taken)
 		}
 	})
+}
+
+// Some calls can be recalled by a message whose shard is down, so the inputs of their instances queue.
+func TestMaxActiveThroughTheOutageOfACorrelationKeysShard(t *testing.T) {
+	t.Parallel()
+	var during int
+	runScript(t, reliablePlan(1, 9), func(w *world) {
+		w.deploy(sketched("carrier", carrierModel), sketched("recallable", "call: serviceTask; job call\nrecall: boundaryEvent; on call; message recall =box\nstart -> call"))
+		w.limitCalls(0, 2)
+		w.sleep(4 * time.Second)
+		handedOut := map[string]int{}
+		stop := w.callWorkers(func(job *api.Job) {
+			handedOut[job.Definition.ProcessId]++
+			w.completeCall(job)
+		})
+		w.queueCalls(1, 0, "big")
+		w.sleep(12 * time.Second)
+		w.queueCalls(1, 0, "big") // The owner of the limit counts again.
+		w.sleep(time.Second)
+		m := w.catalog()
+		needed := slices.Concat(m.Catalog.Replicas, m.Owner(keys.SlotOf(m.Salt, "call")).Replicas)
+		var box string
+		for box == "" || slices.Contains(needed, m.Owner(keys.SlotOf(m.Salt, box)).Replicas[0]) {
+			box = w.fresh("box")
+		}
+		down := w.nodesOf(m, m.Owner(keys.SlotOf(m.Salt, box)).Replicas)
+		restart := w.stopAll(record.Kill, down...)
+		w.sleep(5 * time.Second)
+		all(w, make([]int, 4), func(int) {
+			w.exchange(w.ownerOfCalls(), &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "recallable", Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}})
+		})
+		w.must(handedOut["recallable"] > 0, "no job has been handed out during the outage")
+		all(w, make([]int, 5), func(int) {
+			w.exchange(w.ownerOfCalls(), &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "carrier", Variables: []byte(`{"priority":0}`)}}})
+		})
+		w.sleep(5 * time.Second)
+		during = handedOut["carrier"] - 2
+		restart()
+		w.sleep(8 * time.Second)
+		w.must(handedOut["carrier"] == 7 && handedOut["recallable"] == 4, "after the outage workers have had %v", handedOut)
+		stop()
+	})
+	const symptom = "other instances' jobs have waited"
+	knownissue.Expect(t, "queued-results-use-max-active", symptom, func(t testing.TB) { require.Equal(t, 5, during, symptom) })
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -321,6 +322,29 @@ func TestADamagedPointIsNamedAndClaimsNothing(t *testing.T) {
 		w.mustPromoteAt(sound)
 		w.mustHaveOnly(keys[:len(keys)-1])
 	}).failures)
+}
+
+// The standby has six nodes, so its founder holds only some shards.
+func TestDamageThatOnlyAnotherNodeMeetsClaimsNothing(t *testing.T) {
+	t.Parallel()
+	r := recordPrimary(t, pointsPlan(1, 6, time.Second, 0), func(w *world) {
+		w.open()
+		w.awaitPoint()
+	})
+	var claim error
+	require.Empty(t, simulate(t, r.standbyPlan(1, 6), logs(), func(w *world) {
+		r.showAll(w)
+		b, err := r.folder.Newest(nil)
+		w.must(err == nil, "the point does not open: %v", err)
+		first := b.Chain(b.Parts[len(b.Parts)-1]).Files[0]
+		file, _ := r.archive.Create(r.path(fmt.Sprintf("rows/%016d-%016x", first.Point, first.Nonce)), vfs.WriteCategoryUnspecified)
+		w.must(file.Close() == nil, "the file stays whole")
+		w.sleep(10 * time.Second)
+		w.must(slices.ContainsFunc(w.nodes, func(n *node) bool { return n.promotion(false).Trouble != "" }), "no node has met the damage")
+		w.eventually(10*time.Second, func() bool { return w.anyNode().promotion(true).Refusal != "" })
+		claim = r.folder.CheckSuccession(0)
+	}).failures)
+	knownissue.Expect(t, "promotion-misses-damage", backup.ErrSuperseded.Error(), func(t testing.TB) { require.NoError(t, claim) })
 }
 
 func TestAStandbyThatHasLostTheClaimFoundsNothing(t *testing.T) {
