@@ -123,5 +123,5 @@ go test ./internal/testing/sim    # and the rest of ./e2e, with Schemathesis for
 7. Nothing scrubs the mirrors. The standby checks the files' checksums, and not the journals, which `backup verify` does.
 8. Storage that ignores the condition on a write is not detected, and two promotions could both succeed there. So could two copies of one founder's data folder. Amazon's S3 has not been tried.
 9. A standby refuses the points of another cluster version, so the next version needs a step for upgrading one.
-10. `--standby-of` on the old data of a cluster that was itself restored or promoted is ignored, since such nodes keep their flags. Only the claim stops them.
+10. `--standby-of` on the old data of a cluster that was itself promoted is ignored, since such nodes keep their flags. Only the claim stops them. One that was restored refuses the flag.
 11. The Helm chart has no values for a standby, and its pods would not be ready.
