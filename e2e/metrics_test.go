@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 // series returns a node's metrics, each by its name and labels as they are printed.
@@ -29,6 +30,8 @@ func (d endpoint) series() map[string]float64 {
 func TestWhatTheDashboardAndTheAlertsNameIsServed(t *testing.T) {
 	t.Parallel()
 	served := found(t, 1).endpoint(0).must(get("/metrics")).body
+	standby := startProcesses(t, localcluster.Config{Nodes: 1, Flags: []string{"--standby-of", t.TempDir()}}).endpoint(0)
+	served += strings.Join(regexp.MustCompile(`(?m)^millrace_standby_.*\n`).FindAllString(standby.must(get("/metrics")).body, -1), "")
 	selectors := regexp.MustCompile(`\b((?:millrace|process)_[a-z0-9_]+)(\{[^}]*\})?`)
 	matchers := regexp.MustCompile(`\b(type|code|operation)(?:=~|!=|=)\\?"([^"\\]+)`)
 	for _, path := range []string{"../deploy/grafana/millrace.json", "../deploy/prometheus/alerts.yml", "../docs/monitoring.md", "../docs/troubleshooting.md"} {
