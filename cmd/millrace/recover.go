@@ -34,7 +34,8 @@ node outside its own group answers, or is named with --gone. A node that went do
 after it had answered a waiting replica must be named too.
 
 If --gone names two of a shard's three nodes, or of the catalog's, it goes on with the
-replica that is left, and is then copied to other nodes.
+replica that is left, and is then copied to other nodes. If it names one of them and the
+shard's arbiter, the other two go on without an arbiter.
 
 Without --accept-data-loss it only says what may be lost.`,
 		Args: cobra.NoArgs,

@@ -106,7 +106,7 @@ then be started on an empty data folder`)
 // allGroups returns the catalog, the shards, and the successors of the moves under way. The catalog is
 // recovered first, because it records the losses of the others.
 func allGroups(cluster rest.Cluster) []rest.Shard {
-	groups := append([]rest.Shard{{ID: cluster.CatalogGroup, Replicas: cluster.CatalogReplicas}}, cluster.Shards...)
+	groups := append([]rest.Shard{{ID: cluster.CatalogGroup, Replicas: cluster.CatalogReplicas, Arbiter: cluster.CatalogArbiter}}, cluster.Shards...)
 	for _, move := range cluster.Moves {
 		groups = append(groups, move.To...)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-// A strandedGroup is a shard, or the catalog, that has no quorum without some nodes.
+// A strandedGroup is a shard, or the catalog, that has no quorum without some nodes. With an arbiter, a quorum is three of its four nodes.
 type strandedGroup struct {
 	rest.Shard
 	Left []uint64
@@ -23,7 +23,8 @@ type strandedGroup struct {
 // withoutQuorum returns those groups, the catalog first.
 func withoutQuorum(cluster rest.Cluster, gone []uint64) (stranded []strandedGroup) {
 	for _, group := range allGroups(cluster) {
-		if left := without(group.Replicas, gone); 2*len(left) <= len(group.Replicas) {
+		left := without(group.Replicas, gone)
+		if 2*len(left) <= len(group.Replicas) || len(left) < len(group.Replicas) && slices.Contains(gone, group.Arbiter) {
 			stranded = append(stranded, strandedGroup{group, left})
 		}
 	}
@@ -81,7 +82,9 @@ func describeStranded(w io.Writer, cluster rest.Cluster, stranded []strandedGrou
 		if g.ID == cluster.CatalogGroup {
 			name = "The catalog"
 		}
-		if len(g.Left) > 0 {
+		if len(g.Left) > 1 {
+			fmt.Fprintf(w, "%s has lost a replica and its arbiter, and is left on %s. It loses nothing unless one of those waits.\n", name, describeNodes(cluster, g.Left))
+		} else if len(g.Left) > 0 {
 			fmt.Fprintf(w, "%s has no quorum, and is left on %s.\n", name, describeNodes(cluster, g.Left))
 		} else {
 			fmt.Fprintf(w, "%s has no replica left. Restore a backup, or start empty nodes at its addresses and run this again.\n", name)

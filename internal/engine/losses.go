@@ -55,6 +55,8 @@ func (l *losses) accept(at inspection, group uint64, gone []uint64, actor string
 		done(nil, holdersLeftOut(wait, gone))
 	case wait.Reason == "" && l.isSurvivor(m.Placement(group), gone):
 		l.goOnAlone(at, m.Placement(group), gone, actor, done)
+	case wait.Reason == "" && l.hasLostArbiter(m.Placement(group), gone):
+		l.goOnWithoutArbiter(m.Placement(group), gone, actor, done)
 	case wait.Reason == "":
 		done(nil, replica.ErrNotWaiting)
 	case m.Placement(group) == nil:

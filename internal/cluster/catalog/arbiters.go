@@ -3,10 +3,13 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A group's arbiter is chosen with its replicas, and like them changes only by a move. See raft/recovery/arbiter.go.
+// A group's arbiter is chosen with its replicas, and like them changes only by a move, or by an operator's order. See raft/recovery/arbiter.go.
 
 // arbiters returns the members that may be the arbiter of some replicas.
 //
@@ -78,4 +81,27 @@ func (p *planner) renewArbiter(group *record.Placement) {
 // Needs reports whether a node holds a replica of any group, or is its arbiter.
 func (m *Map) Needs(node uint64) bool {
 	return slices.ContainsFunc(m.Groups(), func(p *record.Placement) bool { return p.Arbiter == node || slices.Contains(p.Replicas, node) })
+}
+
+// recordLostArbiters is for groups that cannot move, because they have lost a replica together with their arbiter. It records
+// no loss, since every commit is on one of the two replicas that are left. It is idempotent.
+func (m *StateMachine) recordLostArbiters(cmd *record.CatalogCommand) *api.Response {
+	if slices.ContainsFunc(m.current.Groups(), func(p *record.Placement) bool { return slices.Contains(cmd.GivenUp, p.Arbiter) }) {
+		m.commit(&record.Change{LostArbiters: cmd.GivenUp, LoggedAt: m.now, Actor: cmd.Actor})
+		m.giveUp(cmd.GivenUp)
+	}
+	return &api.Response{Key: m.current.Version()}
+}
+
+func (m *Map) dropArbiters(nodes []uint64) {
+	if len(nodes) == 0 {
+		return
+	}
+	for _, old := range m.Groups() {
+		if slices.Contains(nodes, old.Arbiter) {
+			changed := proto.CloneOf(old)
+			changed.Arbiter = 0
+			m.replacePlacement(old, changed)
+		}
+	}
 }

@@ -62,6 +62,8 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "ACCEPT_LOSS", []string{fmt.Sprintf("the shard of slots %d to %d", c.Loss.FirstSlot, c.Loss.LastSlot)}
 	case c.SkipsKeys || c.Survivor != nil:
 		return "ACCEPT_LOSS", []string{"the catalog"}
+	case len(c.LostArbiters) > 0:
+		return "ACCEPT_LOSS", []string{fmt.Sprint("the arbiters on nodes ", c.LostArbiters)}
 	case c.Settings != nil:
 		return "CHANGE_SETTINGS", c.Settings.Flags()
 	}

@@ -106,6 +106,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			// There is no response, and the sender repeats the command.
 		case cmd.Survivor != nil:
 			response = m.recordSurvivor(&cmd)
+		case len(cmd.GivenUp) > 0:
+			response = m.recordLostArbiters(&cmd)
 		case cmd.Loss != nil:
 			response = m.recordLoss(cmd.Loss)
 		case cmd.Repaired != 0:

@@ -131,7 +131,7 @@ func (m *Map) found(c *record.Change) {
 }
 
 func movesGroups(c *record.Change) bool {
-	return len(c.Moves)+len(c.Finished)+len(c.Abandoned) > 0 || c.Survivor != nil
+	return len(c.Moves)+len(c.Finished)+len(c.Abandoned)+len(c.LostArbiters) > 0 || c.Survivor != nil
 }
 
 // unshare clones the placements, so that m can change them without affecting older maps.
@@ -158,6 +158,7 @@ func (m *Map) applyMoves(c *record.Change) {
 	if m.canSurvive(c.Survivor) {
 		m.leaveToSurvivor(c.Survivor)
 	}
+	m.dropArbiters(c.LostArbiters)
 }
 
 // beginMove records a move. It ignores one that does not match a current group, which a summary

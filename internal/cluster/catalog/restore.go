@@ -64,6 +64,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.SkipsKeys = false
 		c.Loaded = false
 		c.Survivor = nil
+		c.LostArbiters = nil
 		changes = append(changes, c)
 	}
 	return changes

@@ -30,21 +30,25 @@ func (m *Map) canSurvive(s *record.Survivor) bool {
 	return len(replicas) > 1 && slices.Contains(replicas, s.GetNode())
 }
 
-// leaveToSurvivor replaces a placement wherever m refers to it.
 func (m *Map) leaveToSurvivor(s *record.Survivor) {
 	m.orders = append(slices.Clip(m.orders), order{s.Order, m.givenUpBy(s), uint64(len(m.Members))})
 	old := m.groups[s.Group]
 	left := proto.CloneOf(old)
 	left.Replicas = []uint64{s.Node}
-	m.groups[s.Group] = left
+	m.replacePlacement(old, left)
+}
+
+// replacePlacement replaces a placement wherever m refers to it.
+func (m *Map) replacePlacement(old, changed *record.Placement) {
+	m.groups[old.Id] = changed
 	if old == m.Catalog {
-		m.Catalog = left
+		m.Catalog = changed
 	} else if at := slices.Index(m.Shards, old); at >= 0 {
-		m.Shards[at] = left
+		m.Shards[at] = changed
 	} else {
-		move := &record.Move{From: m.origins[s.Group].From, To: slices.Clone(m.origins[s.Group].To)}
-		move.To[slices.Index(move.To, old)] = left
-		m.Moves[slices.Index(m.Moves, m.origins[s.Group])] = move
+		move := &record.Move{From: m.origins[old.Id].From, To: slices.Clone(m.origins[old.Id].To)}
+		move.To[slices.Index(move.To, old)] = changed
+		m.Moves[slices.Index(m.Moves, m.origins[old.Id])] = move
 		m.movesFrom[move.From] = move
 		for _, successor := range move.To {
 			m.origins[successor.Id] = move
@@ -60,9 +64,13 @@ func (m *StateMachine) recordSurvivor(cmd *record.CatalogCommand) *api.Response 
 		}
 		cmd.Survivor.Order = max(m.current.latestOrder()+1, uint64(max(0, m.now)))
 		m.commit(&record.Change{Survivor: cmd.Survivor, Loss: cmd.Loss, LoggedAt: m.now, Actor: cmd.Actor})
-		for _, node := range cmd.GivenUp {
-			m.updateMember(node, func(member *record.Member) { member.Gone = true })
-		}
+		m.giveUp(cmd.GivenUp)
 	}
 	return &api.Response{Key: m.current.Version()}
+}
+
+func (m *StateMachine) giveUp(nodes []uint64) {
+	for _, node := range nodes {
+		m.updateMember(node, func(member *record.Member) { member.Gone = true })
+	}
 }

@@ -73,8 +73,8 @@ func (r *Replica) update(config GroupConfig) {
 	r.Move = config.Move
 	r.Preamble = config.Preamble
 	r.Favourite = config.Favourite
-	if !slices.Equal(config.Replicas, r.Replicas) {
-		r.changeMembers(config.Replicas)
+	if !slices.Equal(config.Replicas, r.Replicas) || config.Arbiter != r.Arbiter && r.hasArbiter() {
+		r.changeMembers(config.Replicas, config.Arbiter)
 	} else if r.node != nil && r.node.elector != nil {
 		r.node.elector.LineUp(r.ID, r.line())
 	}
@@ -84,11 +84,12 @@ func (r *Replica) update(config GroupConfig) {
 	}
 }
 
-// changeMembers is for a group that an operator has left to one survivor. Raft starts again with the new members.
-func (r *Replica) changeMembers(replicas []uint64) {
-	r.logger.Warn("an operator has changed this group's members", "from", r.Replicas, "to", replicas)
+// changeMembers is for a group that an operator has left to one survivor, or without its arbiter. Raft starts again with the new members.
+func (r *Replica) changeMembers(replicas []uint64, arbiter uint64) {
+	r.logger.Warn("an operator has changed this group's members", "from", r.Replicas, "to", replicas, "arbiter", arbiter)
 	r.stopWork()
 	r.Replicas = replicas
+	r.Arbiter = arbiter
 	r.peersHeard = nil
 	r.deferredOrder = nil
 	r.comparer = &comparer{replica: r}

@@ -182,6 +182,39 @@ func TestAShardWaitsWithoutAReplicaAndItsArbiter(t *testing.T) {
 	})
 }
 
+func TestAnOperatorLetsTwoReplicasGoOnWithoutTheirArbiter(t *testing.T) {
+	t.Parallel()
+	for _, reboots := range []bool{false, true} {
+		eachSeed(t, fmt.Sprint("one-reboots-", reboots), func(t *testing.T, seed uint64) {
+			mustRecover(t, planOfThreeAndAnArbiter(seed), func(w *world) {
+				starts := w.startWaiters()
+				gone := []*node{w.nodes[seed%3], w.nodes[3]}
+				left := w.others(gone...)
+				restart := w.stopAll(record.Reboot, gone...)
+				if reboots {
+					w.stop(record.Reboot, left[0])()
+				}
+				w.sleep(5 * time.Second)
+				w.leaveToSurvivors(gone)
+				starts = w.mustServe(starts, left...)
+				w.must(reboots || w.catalog().Losses() == nil, "a loss is recorded, although both replicas trusted their disks")
+				w.stopAll(record.Kill, left...)()
+				starts = w.mustServe(starts, left...)
+
+				for _, n := range gone {
+					n.disk.replace(dataDir, nil)
+				}
+				restart()
+				w.must(w.eventually(3*time.Minute, func() bool {
+					return !slices.ContainsFunc(w.catalog().Groups(), func(p *stored.Placement) bool { return p.Arbiter == 0 })
+				}), "some groups have no arbiter again")
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
 func TestALeaderThatIsCutOffFromItsArbiterPassesTheLeadOn(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "only", func(t *testing.T, seed uint64) {

@@ -40,10 +40,13 @@ func (w *world) leaveToSurvivors(gone []*node) {
 		m := w.catalog()
 		for _, p := range m.Groups() {
 			left := slices.DeleteFunc(w.nodesOf(m, p.Replicas), func(n *node) bool { return slices.Contains(gone, n) })
-			if len(left) == 1 && len(p.Replicas) > 1 {
+			if len(left) == len(p.Replicas) || len(left) > 1 && !slices.Contains(ids, p.Arbiter) {
+				continue
+			}
+			for _, n := range left {
 				done = false
 				await(&w.scheduler, 20*time.Second, func(give func(error)) {
-					left[0].process.engine.AcceptLoss(p.Id, ids, "", func(_ []uint64, err error) { give(err) })
+					n.process.engine.AcceptLoss(p.Id, ids, "", func(_ []uint64, err error) { give(err) })
 				})
 			}
 		}
