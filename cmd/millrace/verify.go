@@ -56,6 +56,7 @@ docs/verify.md has the details.`,
 	flags.StringSliceVar(&o.faultKinds, "faults", o.faultKinds, "the kinds of fault to inject into the nodes started")
 	flags.StringVar(&o.schedule, "schedule", "random", "random deals rounds of --faults; aimed plays each of --episodes, and again while --duration lasts; floods does the same with overloads by a neighbour")
 	flags.StringSliceVar(&o.episodes, "episodes", nil, fmt.Sprintf("some of the episodes %v of the aimed schedule, or of the floods %v (default: all)", faults.Episodes(), workload.FloodShapes()))
+	flags.BoolVar(&o.Arbiters, "arbiters", false, "start the nodes with --arbiter also (default: with every third seed of the random schedule, unless --node-binary is set)")
 	flags.StringVar(&o.Binary, "node-binary", "", "the millrace `file` that the nodes run (default: this one)")
 	flags.StringVar(&o.Dir, "data", "", "a new folder for the record and the nodes' logs and data (default: a temporary one, kept only after a failure)")
 	flags.DurationVar(&o.Skew, "clock-skew", 0, "how far the clocks of the nodes at --address may be from this machine's")
@@ -117,6 +118,9 @@ func (o *verifyOptions) complete(cmd *cobra.Command) error {
 	}
 	if !cmd.Flags().Changed("seed") {
 		o.Seed = uint64(rand.Uint32())
+	}
+	if !cmd.Flags().Changed("arbiters") {
+		o.Arbiters = o.Seed%3 == 0 && o.schedule == "random" && o.Binary == ""
 	}
 	o.Progress = cmd.ErrOrStderr()
 	return nil

@@ -61,9 +61,7 @@ func (a *arbiter) receive(from uint64, m *wire.Arbitration) {
 	note := decodeNote(m.Note)
 	answer := &wire.Arbitration{Group: a.ID, Nonce: m.Nonce, Purpose: m.Purpose, Note: encodeNote(note), Pipelined: m.Pipelined}
 	answer.Accepted = m.Purpose == wire.Arbitration_NOTE && a.machine.Accept(note)
-	if !answer.Accepted {
-		answer.Answer = encodeTestimony(a.machine.Testify(note.Incarnations))
-	}
+	answer.Answer = encodeTestimony(a.machine.Testify(note.Incarnations))
 	a.save()
 	a.host.afterSync(func() { a.host.sendArbitration(from, answer) })
 }
@@ -179,6 +177,8 @@ type gatedTerm struct {
 	passed [3]uint64
 	// asked is the last index of which the arbiter has been sent a note. The alarm is set for the entry awaited.
 	asked, awaited uint64
+	// compared says that the leader has compared its log with the arbiter's position.
+	compared bool
 }
 
 func newGate(rn *raftNode) *gate {
@@ -336,10 +336,14 @@ func (g *gate) onThirdLate() {
 	}
 }
 
-// tick repeats a note that may have been lost or refused.
+// tick repeats a note that may have been lost or refused, and sends one in each term.
 func (g *gate) tick() {
-	if g != nil && (g.vote != nil || g.asked > g.limit()) {
+	switch {
+	case g == nil:
+	case g.vote != nil || g.asked > g.limit():
 		g.ask()
+	case g.role() == raft.StateLeader && !g.compared && !g.node.host.Mesh.Dead(g.node.replica.Arbiter):
+		g.sendNote(recovery.Position{})
 	}
 }
 
@@ -364,10 +368,25 @@ func (g *gate) sendNote(committed recovery.Position) {
 }
 
 func (g *gate) onAnswer(m *wire.Arbitration) {
-	if m.Accepted && m.Nonce == g.nonce {
-		g.tally.OnAccepted(decodeNote(m.Note))
-		g.advance()
-		g.node.host.wake()
+	if m.Nonce != g.nonce || g.node.stopped {
+		return
+	}
+	note := decodeNote(m.Note)
+	g.tally.OnAccepted(note)
+	if g.role() == raft.StateLeader && note.Term == g.tally.Term {
+		g.outgrow(decodeTestimony(m.Answer).Note.Committed)
+	}
+	g.advance()
+	g.node.host.wake()
+}
+
+// outgrow ends the term of a leader whose log ends before the arbiter's position. Either the leader has been replaced, or
+// an operator has given those entries up. They would be the floor of every replica that recovers, until a later term has an entry.
+func (g *gate) outgrow(position recovery.Position) {
+	rn := g.node
+	g.compared = true
+	if (recovery.Position{Index: rn.appended, Term: g.tally.Term}).Before(position) {
+		_ = rn.raft.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(rn.replica.others()[0]), To: new(rn.host.Self), Term: new(max(position.Term, g.tally.Term+1))})
 	}
 }
 

@@ -215,6 +215,40 @@ func TestAnOperatorLetsTwoReplicasGoOnWithoutTheirArbiter(t *testing.T) {
 	}
 }
 
+// The arbiter has been told of entries, and of terms, that the accepted loss gives up.
+func TestAnArbiterStandsInAgainAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		mustRecover(t, planOfThreeAndAnArbiter(seed), func(w *world) {
+			kept := w.startWaiters()
+			w.loseWrites(w.nodes[:3], func() {
+				for range 4 {
+					w.stop(record.Kill, w.nodes[0])()
+					w.startWaiters()
+				}
+			})
+			w.recoverGroups(anyGroup)
+			kept = w.mustServe(kept, w.nodes...)
+			_, restart := pairsOfFaults["crash-beside-dead"](w, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3])
+			w.mustServe(kept, w.nodes[:2]...)
+			restart()
+		})
+	})
+}
+
+// A restart is a recovery in a group with an arbiter, so the shards may wait although only two of their four disks are lost.
+func TestAnOperatorEndsTheWaitForAReplicasDiskAndTheArbiters(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		mustRecover(t, planOfThreeAndAnArbiter(seed), func(w *world) {
+			kept := w.startWaiters()
+			w.loseWrites([]*node{w.nodes[0], w.nodes[3], w.nodes[1]}, func() { kept = append(kept, w.startWaiters()...) })
+			w.recoverGroups(anyGroup)
+			w.mustServe(kept, w.nodes...)
+		})
+	})
+}
+
 func TestALeaderThatIsCutOffFromItsArbiterPassesTheLeadOn(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "only", func(t *testing.T, seed uint64) {

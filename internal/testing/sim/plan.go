@@ -169,6 +169,23 @@ func drawRelayingPlan(seed uint64) plan {
 	return p
 }
 
+// drawArbitratedPlan has either one node that is only an arbiter, or nodes that are all arbiters too.
+func drawArbitratedPlan(seed uint64) plan {
+	p := drawPlan(seed)
+	r := rand.New(rand.NewPCG(seed, 8))
+	if r.IntN(3) == 0 {
+		p = drawMovingPlan(seed)
+	}
+	p.size = oneOf(r, 4, 4, 5, 7)
+	p.joinList = 3
+	p.cores = 1
+	p.arbiters = r.IntN(3) > 0
+	if !p.arbiters {
+		p.onlyArbitrates = address(3)
+	}
+	return p
+}
+
 func (p plan) String() string {
 	return fmt.Sprintf("seed %d: %d nodes of %d cores, %+v, trust disks %t, rough start %t, links %s %+v, syncs %s, %s of stories %s and faults %s apart",
 		p.seed, p.size, p.cores, p.sizes, p.trustDisks, p.roughStart, p.linkLatency, p.baseLinkQuality, p.syncLatency, p.length, p.storyGap, p.faultGap)

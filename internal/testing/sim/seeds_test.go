@@ -70,6 +70,11 @@ func TestSeedsWithRelays(t *testing.T) {
 	runSeeds(t, drawRelayingPlan, max(1, *seedCount/8))
 }
 
+func TestSeedsWithArbiters(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawArbitratedPlan, max(1, *seedCount/8))
+}
+
 func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 	name := t.Name()
 	var mu sync.Mutex

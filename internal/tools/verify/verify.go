@@ -38,6 +38,8 @@ type Config struct {
 	Nodes     int
 	Binary    string
 	Faults    []record.Kind
+	// Arbiters has those nodes be arbiters too.
+	Arbiters bool
 	// Episodes names aimed episodes, which then take the place of the random Faults.
 	// Each is played at least once, even if that takes longer than Duration.
 	Episodes []string
@@ -71,6 +73,9 @@ func Record(ctx context.Context, cfg Config) (err error) {
 	}
 
 	cluster := localcluster.Config{Nodes: cfg.Nodes, Binary: cfg.Binary, Dir: cfg.Dir}
+	if cfg.Arbiters {
+		cluster.Flags = []string{"--arbiter", "also"}
+	}
 	injector, err := faults.Start(cluster, len(cfg.Episodes) > 0, log)
 	if err != nil {
 		return err

@@ -111,10 +111,14 @@ func disksPutBackEndTheWait(h *history, t *tally) {
 	}
 }
 
-// rebootsGoOnBesideADeadNode examines the planned reboot of one machine while the only other fault is
-// a node that has long been dead. The machine has the 10 s of P8, and a second for the probe.
+// rebootsGoOnBesideADeadNode examines the reboot of one machine while the only other fault is a node that has long
+// been dead. Without arbiters, it must have been planned. The machine has the 10 s of P8, and a second for the probe.
 func rebootsGoOnBesideADeadNode(h *history, t *tally) {
-	for _, reboot := range where(h.Faults, func(f *record.Fault) bool { return f.Kind == record.Reboot && f.Planned && len(f.Nodes) == 1 }) {
+	for _, reboot := range where(h.Faults, func(f *record.Fault) bool { return f.Kind == record.Reboot && len(f.Nodes) == 1 }) {
+		before := where(h.Layouts, func(l *record.Layout) bool { return l.At <= record.At(reboot.From) })
+		if !reboot.Planned && (len(before) == 0 || !before[len(before)-1].IsArbitrated()) {
+			continue
+		}
 		silentFrom := record.At(reboot.From).Add(-longDead)
 		back := record.At(reboot.Until)
 		limit := back.Add(restartGrace + time.Second)

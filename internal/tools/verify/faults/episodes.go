@@ -237,7 +237,13 @@ func (s *scene) rebootBesideDeadNode() error {
 	rebooted := victims[1:]
 	_, restartDead := s.kill(record.Kill, dead)
 	s.wait(silence)
-	restartRebooted, err := s.stopAsPlanned(rebooted[0])
+	var restartRebooted func() error
+	var err error
+	if s.layout.IsArbitrated() {
+		_, restartRebooted = s.kill(record.Reboot, rebooted)
+	} else {
+		restartRebooted, err = s.stopAsPlanned(rebooted[0])
+	}
 	err = errors.Join(err, os.RemoveAll(rebooted[0].MarkDir), restartRebooted())
 	s.wait(afterwards)
 	return errors.Join(err, restartDead())

@@ -272,6 +272,11 @@ func (l *Layout) Groups() []Shard {
 	return all
 }
 
+// IsArbitrated reports whether every group has an arbiter.
+func (l *Layout) IsArbitrated() bool {
+	return len(l.Shards) > 0 && !slices.ContainsFunc(l.Groups(), func(s Shard) bool { return s.Arbiter == 0 })
+}
+
 // ID returns the id of the node at an address, or zero.
 func (l *Layout) ID(address string) int {
 	for _, n := range l.Nodes {
