@@ -71,6 +71,13 @@ func (a *Arbiter) Note() Note { return a.note }
 // Intact reports whether the arbiter's record is not known to lack anything.
 func (a *Arbiter) Intact() bool { return a.intact }
 
+// Abstains reports whether no replica relies on the arbiter's answers, because it has lost its record and has too few witnesses.
+// The caller then stores nothing, so that a disk which is put back is not taken for an older copy.
+func (a *Arbiter) Abstains() bool {
+	_, known := a.floor()
+	return !known && !a.intact
+}
+
 // Verified reports whether the arbiter has ceased to need the replicas' testimony.
 func (a *Arbiter) Verified() bool { return a.verified }
 

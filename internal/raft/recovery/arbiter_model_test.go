@@ -116,6 +116,9 @@ func (p *party) describeLog() Log {
 func (q *quartet) save(i int) {
 	p := &q.parties[i]
 	isVerified := q.arbiter.Verified()
+	if i == fourth && q.arbiter.Abstains() {
+		return
+	}
 	if i == fourth {
 		p.note = q.arbiter.Note()
 		p.intact = q.arbiter.Intact()

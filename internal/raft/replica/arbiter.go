@@ -467,6 +467,9 @@ func (h *Host) dropArbitersLog(group uint64) {
 
 // save stages what the machine wants stored. The words have the form of a replica's, so that a rollback marks them as lost.
 func (a *arbiter) save() {
+	if a.machine.Abstains() {
+		return
+	}
 	note := a.machine.Note()
 	if note.Committed != a.staged.Committed {
 		a.log.Reset(note.Committed.Index, note.Committed.Term)

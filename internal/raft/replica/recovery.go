@@ -360,7 +360,7 @@ type Wait struct {
 	Holders []uint64
 	// AtHand says that those nodes have answered, and that their disks may well be sound.
 	AtHand bool
-	// Lost says that the replica knows that it has lost writes, and Answered that all the others have answered it.
+	// Lost says that the replica knows that it has lost writes, and Answered that all the others, and any arbiter, have answered it.
 	Lost, Answered bool
 	// Last is the end of its log, and Needed how far it knows that a log must reach.
 	Last, Needed store.Position
@@ -427,6 +427,10 @@ func (r *Replica) wait() Wait {
 		w.Reason = fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and waits to hear from nodes %v", w.Nodes)
 	case state.Cause == recovery.AwaitsRelease:
 		w.Reason = fmt.Sprintf("fenced off node %d during its absence, and waits to hear from nodes %v before it admits it again", r.recovery.Durable().Fenced, w.Nodes)
+	}
+	if r.hasArbiter() && r.host.Mesh.Dead(r.Arbiter) {
+		w.Answered = false
+		w.Reason += fmt.Sprintf("; its arbiter, node %d, is down too, and may end the wait", r.Arbiter)
 	}
 	return w
 }

@@ -249,6 +249,31 @@ func TestAnOperatorEndsTheWaitForAReplicasDiskAndTheArbiters(t *testing.T) {
 	})
 }
 
+func TestAnArbitersDiskThatIsPutBackEndsTheWait(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		mustRecover(t, planOfThreeAndAnArbiter(seed), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			x := w.nodes[3]
+			kept := w.startWaiters()
+			restart := w.stopAll(record.Kill, a, b)
+			restartX := w.stop(record.Wipe, x)
+			sound := x.backUp()
+			a.disk.replace(dataDir, nil)
+			x.disk.replace(dataDir, nil)
+			restart()
+			w.sleep(3 * time.Second)
+			w.mustSay(b, "its arbiter, node 4, is down too")
+			restartX()
+			w.sleep(5 * time.Second)
+			w.mustSay(b, "or for millrace recover")
+			w.putBack(x, sound)
+			w.mustServe(kept, w.nodes...)
+		})
+	})
+}
+
 func TestALeaderThatIsCutOffFromItsArbiterPassesTheLeadOn(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "only", func(t *testing.T, seed uint64) {
