@@ -1,7 +1,7 @@
 # An arbiter for pairs of faults
 
 Date: 2027-01-10
-Status: built, and off by default. Nobody but its author has reviewed it. [What is left](#what-is-left) is listed at the end.
+Status: built, and off by default. It has had one review by reading. [What is left](#what-is-left) is listed at the end.
 
 ## Problem
 
@@ -31,7 +31,7 @@ the replicas' incarnations. Each of these only grows. **Three of the four know o
 4. **The arbiter never trusts its disk.** After each start it takes the testimony of two witnesses before it accepts anything. So there is no protocol to found, move or delete its record.
    As among replicas, parties that have only restarted may rely on each other, and a disk that is known to be lost needs witnesses.
 5. **A replica does not trust its mark either.** It may have returned to a former machine, and only one peer and the arbiter may know of the later one. So every start is a recovery, and causes an election.
-   A fence [has that hole](bugs/2027-01-10-fence-hides-spare-machine.md).
+   A fence [had that hole](bugs/2027-01-10-fence-hides-spare-machine.md).
 6. **Placement.** The arbiter is one member, which the catalog names with the replicas. A move to the same replicas adds, changes or drops it. It never shares a machine or a zone with a replica where the replicas are apart.
 
 **A cluster of three nodes gets nothing.** It has no fourth party, and on real nodes the same five cases stop with `--arbiter also`. It gets all eight by adding one node with `--arbiter only`.
@@ -96,11 +96,56 @@ There are three more prices.
 2. **A restart causes an election** in each of the node's groups.
 3. **The admitted loss gets wider.** Two older copies now lose writes while the third replica is down, and one of the two may be the arbiter's. The evidence of `--state-dir` still applies.
 
+## Is there a design that costs nothing while all is well?
+
+Not for all eight cases. Such a design acknowledges a write as soon as two replicas, say B and C, have it, and before any other party knows. Take two histories.
+
+| | First | Second |
+|---|---|---|
+| Before | C, the leader, stores an entry. | C and B store it, and the client is told. |
+| Then | All lose power, and C stays down. | The same. |
+| B returns | on its own disk. | on a copy from just before that entry. |
+
+A, B and any number of arbiters hold the same in both. The blackout case demands that they go on in the first, so they lose a write in the second, with one bad disk. A lease or gossip only bounds how recent the copy must be.
+So a third disk must have a trace of each write before its answer. What is left to choose is that disk.
+
+| The third disk | Price while all is well | Verdict |
+|---|---|---|
+| The third replica's, or else an arbiter's | A commit waits for the slower follower. | This is `--arbiter`. |
+| Whichever of those two is quicker, with both always asked | The arbiter gets a message and a sync for every batch of every group. | Not built. It should shorten the wait beside a slow follower, and keeps the first price. |
+| A second one on B's own machine, which is never restored | A third sync. | This is `--trust-state-dir`. |
+| None, because B's is never restored | None. | This is `--trust-disks`. |
+
+A design for six of the eight does cost nothing, on paper. In those six, B has time to promise beforehand that it will not work with C, or with anybody. If a fourth node held that fence as well as A, either could release it.
+It would do nothing for a blackout or for a disk that is lost beside a reboot, which are what large clusters meet, and it would be a third protocol. We did not build it.
+
+Even a free arbiter could not be the default, because of the first price. With nine nodes, two dead ones in different cells stopped two of nine shards, and stop none without arbiters.
+
+## The switches
+
+`--fence-after` [is gone](bugs/2027-01-10-fence-hides-spare-machine.md). The command line still accepts it with a warning, because an upgrade passes the same one to the earlier program.
+The other two stay, as the last two rows above. We tried to merge them on paper.
+
+| Option | Verdict |
+|---|---|
+| Only `--trust-state-dir`, with that folder beside the data for those who trust their disks | They would pay for the third sync. Nor could the flag end a wait that has begun. |
+| Only `--trust-disks`, which lets `--state-dir` attest if there is one | A node that starts without a home folder would silently trust every copy. |
+| One flag with two values | The mechanism is the same, and the earlier program cannot parse it during an upgrade. |
+
+## An operator's order
+
+A group that has lost a replica and its arbiter cannot commit, and so cannot move. `millrace recover --gone` now has the catalog take the named nodes away as arbiters, in place. That records no loss, since each commit is on one of the two replicas that are left.
+The catalog's own replicas drop their arbiter in memory first, as a survivor drops its peers. The groups get arbiters again by moves.
+
+After an accepted loss, an arbiter's position could lie beyond every log, and the next reboot beside a dead node then waited. So each leader sends one note in its term, and leaves the term if its log ends before that position.
+
 ## How it is checked
 
 | Check | Result |
 |---|---|
 | The eight cases on four real nodes, once with `also` and once with `only`. The blackout takes the fourth node too. | All serve within 1.7 s. |
+| The scripts of reboot-beside-dead, lost-disk-beside-reboot and fence-blocks-majority on real nodes, once each | They hold on four nodes with `--arbiter also`. **On three nodes with default flags, all three stand,** and five of the eight cases stop. |
+| `millrace verify --duration 150s --rate 10 --seed 3`, which draws arbiters, and the episode `reboot-beside-dead` with `--arbiters` | Every promise held. |
 | `go test ./internal/testing/sim -run Arbiter` | It has those eight and a blackout by turns, in both roles. Older and empty disks are caught, also beside an arbiter that is rebooted or wiped. A cluster of three gains and loses an arbiter. |
 | The simulation's earlier scripts with older copies, and those of growth, on one seed | They pass with and without `-arbiters`. Most have three nodes, so they mainly show that nothing has changed there. |
 | `go test ./internal/testing/sim -run TestSeeds -arbiters -seeds 120` | About 500 runs pass, some of which have too few nodes for an arbiter. The judge expects no progress from two replicas without their arbiter. |
@@ -117,10 +162,17 @@ The random runs of the model are weak. With 2,000 seeds each they find only six 
 - **The same check** found a replica that had its floor from both peers, and waited for the dead one's uncommitted entries. That is as without an arbiter, and a restart ends it. The check now restarts such a replica, so this is open.
 - **`TestSeedsWithMoves -arbiters -seed 1000000002`** had a timer 8 s late before the judge knew of arbiters, and has passed since.
 - **`TestADeadRelayCostsNoAnswer -arbiters`** found a leader that kept its lead while it was cut off from its arbiter and a follower was dead. It now passes the lead on.
-- **Eight more scripts fail with `-arbiters`,** of the 80 that were tried. We judged them by their messages alone, none of which speaks of a loss.
-  `TestALeadersFailureStallsItsShardsOnlyBriefly` counts the elections after a restart. `TestAnAcceptedLossDoesNotCoverADiskThatIsLostLater` finds no loss to accept.
-  The others take several nodes away, and seem to meet the first price: `TestShardsGoOnWithoutTheCatalog`, `TestALeaderIsReplacedWhileTheCatalogHasNoQuorum`, `TestAShardThatGoesOnAloneDoesNotDeliverAMessageAgain`,
-  `TestARegionIsLostWithTheCatalogAndTheOtherGoesOn`, `TestRecoveringTheCatalogCostsNoOtherShardItsDisks` and `TestTheCatalogAcceptsALossOnceAFullDiskHasRoomForTheNews`.
+- **Two of 300 runs of `TestSeedsWithArbiters`** waited for an operator at their end. In one, a wiped arbiter had stored notes while nobody relied on it, so its true disk passed for an older copy. It now stores nothing then.
+  In the other, a replica said that all had answered it while its arbiter was down, and the simulated operator put a disk back too soon. The wait now names the arbiter.
+- **Eight of 80 scripts failed with `-arbiters`.** Two showed a bug, and the other six still fail, because they demand what an arbiter gives up. None loses anything.
+
+| Script | Verdict |
+|---|---|
+| `TestAShardThatGoesOnAloneDoesNotDeliverAMessageAgain`, `TestARegionIsLostWithTheCatalogAndTheOtherGoesOn` | No order ended the wait for a replica and its arbiter. They pass now. |
+| `TestShardsGoOnWithoutTheCatalog`, `TestALeaderIsReplacedWhileTheCatalogHasNoQuorum` | The first price. The dead nodes are a replica and the arbiter of some shards, which say so. |
+| `TestRecoveringTheCatalogCostsNoOtherShardItsDisks`, `TestTheCatalogAcceptsALossOnceAFullDiskHasRoomForTheNews` | The two wiped nodes are also a replica and the arbiter of a shard, and a second replica restarts. That shard waits by rule 5, until it gets an order too. |
+| `TestALeadersFailureStallsItsShardsOnlyBriefly` | The second price. In one run of 36 nodes a start also took 392 ms against a limit of 300, which we have not explained. |
+| `TestAnAcceptedLossDoesNotCoverADiskThatIsLostLater` | The arbiter ends the wait, so there is no loss to accept. |
 
 ## The cluster's time after a blackout
 
@@ -144,20 +196,8 @@ Paths are under `internal/`.
 
 ## What is left
 
-Before it is merged:
-
-1. Raise `record.RulesRevision` and run `make renew-fixed-log`. **Every Raft message has one more field, and the kinds of message are renumbered, with or without arbiters.**
-2. Run the whole simulation and `e2e`, which have not been run on this work. Have somebody else review the protocol, above all the gate.
-
-Before it is recommended:
-
-3. **`millrace recover` knows nothing of arbiters.** If a replica and the arbiter are gone for good, only an empty node at the address of one of them ends the wait. That is tested for the arbiter's address.
-   An accepted loss may also leave the arbiter with a position that no log reaches until the term has passed it, which is untested.
-4. **Three zones get no arbiter,** which leaves out most large clusters. Since a note only grows, a majority of three independent arbiters, one in each zone, should do, with no Raft group among them. That would also remove most of the first price.
-5. Drop a silent arbiter sooner than `--replace-after`, and let a replica that is catching up turn to the arbiter.
-6. Measure the score on a quiet machine. Then try a wait for the third replica that follows the batch interval, and the note for a whole term.
-7. Search the protocol exhaustively, with moves. Let the simulation's seeds and `verify` draw arbiters by themselves, and teach `promisecheck` about them. Try an upgrade with `--arbiter`.
-8. Show arbiters in `millrace status` and the console, and add them to the Helm chart.
-
-**The three flags are unchanged,** because nothing replaces them by default. `--fence-after` has no effect on a group with an arbiter, and a planned stop leaves no fence there. It can go first, with "add an arbiter or
-set `--trust-state-dir`" as the upgrade step. That means changing `verify`'s aimed schedule, `promisecheck`, and the simulation's plans, which all set it. `--trust-disks` could follow with the same step, which would leave `--arbiter` and `--trust-state-dir`.
+1. **Three zones get no arbiter,** which leaves out most large clusters. Since a note only grows, a majority of three independent arbiters, one in each zone, should do, with no Raft group among them. That would also remove most of the first price.
+2. Drop a silent arbiter sooner than `--replace-after`, and let a replica that is catching up turn to the arbiter.
+3. Measure the score on a quiet machine. Then try a wait for the third replica that follows the batch interval, and the note for a whole term.
+4. Search the protocol exhaustively, with moves. Teach `promisecheck` about arbiters, and try an upgrade with `--arbiter`.
+5. Show arbiters in `millrace status` and the console, and add them to the Helm chart.

@@ -20,7 +20,9 @@ type Disks struct {
 	MarkFS  vfs.FS
 	MarkDir string
 	// BootID differs after each reboot of the machine. It is empty if the system has none.
-	BootID     string
+	BootID string
+	// TrustDisks takes a rebooted disk for sound, so that a reboot beside a dead node stops no shard, and a commit needs no sync in
+	// StateDir. It is off because an older copy would then lose writes. Turn it on where data folders are never restored. See journal/2027-01-10-arbiter.md.
 	TrustDisks bool
 	// StateDir, if set, outlives both Dir and a reboot, and is shared with the machine's other nodes; see external_note.go.
 	// ListFolder then lists the data folder of one of those.
