@@ -135,7 +135,7 @@ The other two stay, as the last two rows above. We tried to merge them on paper.
 ## An operator's order
 
 A group that has lost a replica and its arbiter cannot commit, and so cannot move. `millrace recover --gone` now has the catalog take the named nodes away as arbiters, in place. That records no loss, since each commit is on one of the two replicas that are left.
-The catalog's own replicas drop their arbiter in memory first, as a survivor drops its peers. The groups get arbiters again by moves.
+The catalog's own replicas drop their arbiter in memory first, as a survivor drops its peers, and repeat the order until it is recorded. The groups get arbiters again by moves.
 
 After an accepted loss, an arbiter's position could lie beyond every log, and the next reboot beside a dead node then waited. So each leader sends one note in its term, and leaves the term if its log ends before that position.
 

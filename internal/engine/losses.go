@@ -32,6 +32,8 @@ type losses struct {
 	unrecorded []*record.Loss
 	// waitUntil is when the answer for the oldest of those stops waiting for the catalog. Later ones wait no longer.
 	waitUntil time.Duration
+	// arbiterOrder is the one by which the node's replica of the catalog runs without its arbiter, until the catalog has recorded it.
+	arbiterOrder *record.CatalogCommand
 }
 
 // An inspection has the status of each of the node's replicas, as their lanes have just given it.
@@ -184,6 +186,7 @@ func (l *losses) forgetRecorded() {
 // watch reports the unrecorded losses again, and on the catalog's leader follows the repair of the latest.
 // It likewise follows the shards into the era that a loss in the catalog has begun.
 func (l *losses) watch() {
+	l.repeatArbiterOrder()
 	l.forgetRecorded()
 	for _, loss := range l.unrecorded {
 		l.report(loss)

@@ -21,10 +21,12 @@ func (l *losses) goOnWithoutArbiter(group *record.Placement, gone []uint64, acto
 		done(nil, fmt.Errorf("node %d still answers: stop it, or leave it out of --gone", gone[at]))
 		return
 	}
+	cmd := &record.CatalogCommand{GivenUp: gone, Actor: actor}
 	if l.catalog.Map().HoldsCatalog(group.Id) {
+		l.arbiterOrder = cmd
 		l.holdings.runWithoutArbiter(group.Id)
 	}
-	l.tell(&record.CatalogCommand{GivenUp: gone, Actor: actor}, func() {
+	l.tell(cmd, func() {
 		l.gossip.Refresh(func(bool) {
 			if l.catalog.Map().Placement(group.Id).GetArbiter() != 0 {
 				done(nil, errors.New("the catalog has not recorded the order: recover it first, or try again"))
@@ -33,4 +35,18 @@ func (l *losses) goOnWithoutArbiter(group *record.Placement, gone []uint64, acto
 			}
 		})
 	})
+}
+
+// repeatArbiterOrder goes on until the catalog has no such arbiter. One that returned before then would not know of all commits.
+func (l *losses) repeatArbiterOrder() {
+	cmd := l.arbiterOrder
+	if cmd == nil {
+		return
+	}
+	isNamed := func(p *record.Placement) bool { return slices.Contains(cmd.GivenUp, p.Arbiter) }
+	if slices.ContainsFunc(l.catalog.Map().Groups(), isNamed) {
+		l.once("arbiter", func(done func()) { l.tell(cmd, done) })
+	} else {
+		l.arbiterOrder = nil
+	}
 }
