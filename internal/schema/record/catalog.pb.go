@@ -122,6 +122,8 @@ type Change struct {
 	Follows uint64 `protobuf:"fixed64,85,opt,name=follows,proto3" json:"follows,omitempty"`
 	// A group goes on with the only replica that it has left. See catalog/survivors.go.
 	Survivor *Survivor `protobuf:"bytes,177,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	// An operator has given these nodes up, so the groups whose arbiters they are go on without any.
+	LostArbiters []uint64 `protobuf:"varint,440,rep,packed,name=lost_arbiters,json=lostArbiters,proto3" json:"lost_arbiters,omitempty"`
 	// An operator has accepted that a shard may have lost writes.
 	Loss *Loss `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
 	// All shards have registered in the signals' directories again since the loss that made this version.
@@ -359,6 +361,13 @@ func (x *Change) GetFollows() uint64 {
 func (x *Change) GetSurvivor() *Survivor {
 	if x != nil {
 		return x.Survivor
+	}
+	return nil
+}
+
+func (x *Change) GetLostArbiters() []uint64 {
+	if x != nil {
+		return x.LostArbiters
 	}
 	return nil
 }
@@ -1522,7 +1531,7 @@ type CatalogCommand struct {
 	TermStart *TermStart `protobuf:"bytes,84,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	// A change that a node's cache has, and that the catalog's group has lost.
 	Relog *Arrangement `protobuf:"bytes,85,opt,name=relog,proto3" json:"relog,omitempty"`
-	// With survivor: the nodes that are gone for good.
+	// The nodes that an operator has named as gone for good. Without survivor, they only cease to be arbiters.
 	GivenUp []uint64 `protobuf:"varint,185,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// As in Change.
 	Survivor      *Survivor       `protobuf:"bytes,184,opt,name=survivor,proto3" json:"survivor,omitempty"`
@@ -2069,8 +2078,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xf7\n" +
-	"\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\x9d\v\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -2100,7 +2108,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"founded_at\x18S \x01(\x03R\tfoundedAt\x12\x0e\n" +
 	"\x02id\x18T \x01(\x06R\x02id\x12\x18\n" +
 	"\afollows\x18U \x01(\x06R\afollows\x129\n" +
-	"\bsurvivor\x18\xb1\x01 \x01(\v2\x1c.millrace.record.v1.SurvivorR\bsurvivor\x12,\n" +
+	"\bsurvivor\x18\xb1\x01 \x01(\v2\x1c.millrace.record.v1.SurvivorR\bsurvivor\x12$\n" +
+	"\rlost_arbiters\x18\xb8\x03 \x03(\x04R\flostArbiters\x12,\n" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1d\n" +
 	"\n" +
