@@ -30,7 +30,9 @@ func TestRecoverGoesOnWithoutAReplicaAndItsArbiter(t *testing.T) {
 	for _, n := range gone {
 		n.Kill()
 	}
-	await(t, "the command names the arbiter", func() bool { return strings.Contains(left.refuses("recover"), "The catalog has lost a replica and its arbiter") })
+	await(t, "the command names the arbiter", func() bool {
+		return strings.Contains(left.refuses("recover"), "The catalog has lost a replica and its arbiter")
+	})
 
 	left.run("recover", "--accept-data-loss", "--gone", fmt.Sprint(picture.CatalogArbiter, ",", picture.CatalogReplicas[0]), "--timeout", hangTimeout.String())
 	require.Zero(t, left.cluster().CatalogArbiter)
