@@ -122,7 +122,7 @@ func rebootsGoOnBesideADeadNode(h *history, t *tally) {
 		silentFrom := record.At(reboot.From).Add(-longDead)
 		back := record.At(reboot.Until)
 		limit := back.Add(restartGrace + time.Second)
-		others := where(h.faultsBetween(silentFrom, limit), func(f *record.Fault) bool { return f != reboot && !f.Kind.OfClients() })
+		others := where(h.faultsBetween(silentFrom, limit), func(f *record.Fault) bool { return f != reboot && !f.Nominal && !f.Kind.OfClients() })
 		if len(others) != 1 {
 			continue
 		}

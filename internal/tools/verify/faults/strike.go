@@ -100,14 +100,18 @@ func (s *strike) kill(kind record.Kind, victims nodes) (f *record.Fault, restart
 	return f, s.restarter(f, victims)
 }
 
-// stopAsPlanned begins a reboot with SIGTERM, and returns what restarts the node.
+// stopAsPlanned begins a reboot with SIGTERM, and returns what restarts the node. Until it exits, it is neither fit nor down.
 func (s *strike) stopAsPlanned(n *localcluster.Node) (restart func() error, err error) {
-	f := s.begin(record.Reboot, nodes{n}, nil)
-	f.Planned = true
+	stopping := s.begin(record.SlowDisk, nodes{n}, nil)
+	stopping.Nominal = true
+	defer s.end(stopping)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.down[n] = true
-	return s.restarter(f, nodes{n}), n.Stop()
+	err = n.Stop()
+	f := s.begin(record.Reboot, nodes{n}, nil)
+	f.Planned = true
+	return s.restarter(f, nodes{n}), err
 }
 
 func (s *strike) restarter(f *record.Fault, victims nodes) func() error {
