@@ -64,6 +64,14 @@ groups:
         annotations:
           summary: "The standby's node {{ $labels.instance }} is behind, or could not be promoted. Its /readyz says why."
 
+      # A removal is tried every five seconds, so bytes that stay in the store keep this firing.
+      - alert: MillraceDocumentStoreFails
+        expr: increase(millrace_document_store_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store, read or remove documents. Its log says why."
+
       - alert: MillraceShardHasNoLeader
         expr: max by (job, group) (millrace_replica_leading) == 0
         for: 30s

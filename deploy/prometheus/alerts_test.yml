@@ -282,6 +282,19 @@ tests:
           - exp_labels: {job: millrace, job_type: slow, severity: warning}
             exp_annotations: {summary: A job of type slow has been waiting for over 15 minutes.}
 
+  - name: a store of documents that goes on failing warns, and one failure does not
+    interval: 1m
+    input_series:
+      - {series: 'millrace_document_store_failures_total{job="millrace", instance="a"}', values: "0+12x30"}
+      - {series: 'millrace_document_store_failures_total{job="millrace", instance="b"}', values: "0x15 1x15"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MillraceDocumentStoreFails}
+      - eval_time: 18m
+        alertname: MillraceDocumentStoreFails
+        exp_alerts:
+          - exp_labels: {job: millrace, instance: a, severity: warning}
+            exp_annotations: {summary: "a cannot store, read or remove documents. Its log says why."}
+
   - name: scheduled backups that have stopped warn
     interval: 1m
     input_series:

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/documents"
@@ -57,4 +58,17 @@ func serveDocuments(ctx context.Context, config documents.Config, backend api.Ba
 		return shards
 	})
 	return service
+}
+
+// watchDocuments takes nil for a node without a store, whose figures stay zero.
+func (m *metrics) watchDocuments(service *documents.Service) {
+	service = cmp.Or(service, new(documents.Service))
+	m.registry.MustRegister(
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "millrace_document_store_failures_total", Help: "Uses of the store of documents that have failed, or have found it not to be the cluster's.",
+		}, func() float64 { return float64(service.Failures.Load()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "millrace_documents_unremoved", Help: "Deleted documents whose bytes this node has failed to remove, up to 256 for each shard that it leads.",
+		}, func() float64 { return float64(service.Unremoved.Load()) }),
+	)
 }

@@ -81,7 +81,9 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	busy := func() bool { return e.Runtime.BatchInterval() >= loop.LongestBatchInterval(1, 1)/2 }
 	unary := gateway.Paced(gateway.Watched(knowing, maxVariables, func(next api.Backend) api.Backend { return watch(gateway.WithLoadShedder(next, cores, busy)) }), cores)
 	l.routes = routes(e, unary, meter, rules.signIn, rules.Logger)
-	l.routes.ServeDocuments(l.documents(unary))
+	store := l.documents(unary)
+	l.routes.ServeDocuments(store)
+	meter.watchDocuments(store)
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }

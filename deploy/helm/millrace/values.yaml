@@ -32,6 +32,11 @@ backups:
   # Change it later with `millrace settings set backup-keep=72h`.
   keep: ""
 
+documents:
+  # As for backups, but another place. Without either, the routes of documents answer 501.
+  s3: ""
+  claim: ""
+
 # A Secret whose keys become variables, such as AWS_ACCESS_KEY_ID or MILLRACE_OIDC_CLIENT_SECRET.
 envFromSecret: ""
 # A ServiceAccount through which the cloud gives the pods a role, in place of such keys.

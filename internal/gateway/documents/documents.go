@@ -50,8 +50,7 @@ type Config struct {
 // A Service answers for one node. Its methods are safe on any goroutine, and return refusals as responses.
 type Service struct {
 	Config
-	// spooled counts the bytes in SpoolDir.
-	spooled atomic.Int64
+	spooled room
 	// unauthenticated counts the links that are being looked up.
 	unauthenticated atomic.Int32
 	warnings        rate.Sometimes
@@ -63,7 +62,7 @@ type Service struct {
 // New returns a service whose requests are checked before the backend sees them.
 func New(c Config) *Service {
 	c.Backend = gateway.Checked(c.Backend)
-	return &Service{Config: c, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	return &Service{Config: c, spooled: room{byTenant: map[string]int64{}}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 func (s *Service) ask(ctx context.Context, req *api.Request) *api.Response {

@@ -57,7 +57,7 @@ func (c *cluster) node(t *testing.T, dir string) *Service {
 }
 
 func upload(t *testing.T, s *Service) api.Code {
-	spool := s.NewSpool()
+	spool := s.NewSpool(t.Context(), "")
 	defer spool.Close()
 	file, refusal, err := spool.Add(strings.NewReader("due: 12"))
 	require.NoError(t, err)

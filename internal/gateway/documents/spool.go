@@ -1,10 +1,13 @@
 package documents
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"io"
 	"os"
+	"strings"
+	"sync"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -12,7 +15,7 @@ import (
 const (
 	// One request may carry MaxFiles, which together may be as large as filesPerRequest of the largest.
 	MaxFiles, filesPerRequest = 100, 10
-	// filesPerNode of the largest size bound what all uploads have on a node's disk.
+	// filesPerNode of the largest size bound what all uploads have on a node's disk; see room.
 	filesPerNode = 100
 )
 
@@ -20,6 +23,7 @@ const (
 // So the store gets only whole files within the limit, and a request's metadata may follow its files.
 type Spool struct {
 	service *Service
+	tenant  string
 	file    *os.File
 	size    int64
 	count   int
@@ -32,8 +36,44 @@ type File struct {
 	Hash    string
 }
 
-// NewSpool returns an empty spool, which must be closed.
-func (s *Service) NewSpool() *Spool { return &Spool{service: s} }
+// NewSpool returns an empty spool, which must be closed. The tenant is the one that the request names, if any.
+func (s *Service) NewSpool(ctx context.Context, tenant string) *Spool {
+	tenant = api.TenantID(tenant)
+	// The request has not been judged yet, so it may name a tenant that is not the caller's.
+	if caller := api.CallerOf(ctx); caller != nil && !caller.ReachesAllTenants() && !api.ListsTenant(caller.Tenants.List(), tenant) {
+		tenant = strings.Join(caller.Tenants.List(), ",")
+	}
+	return &Spool{service: s, tenant: tenant}
+}
+
+// room counts the bytes in a node's spools. A tenant gets more only while it has less than is left free. So one can take half of the room, two a third
+// each, and so on, and there is always some for the next.
+type room struct {
+	sync.Mutex
+	total    int64
+	byTenant map[string]int64
+}
+
+func (r *room) take(tenant string, size, capacity int64) bool {
+	r.Lock()
+	defer r.Unlock()
+	if r.byTenant[tenant]+size > capacity-r.total-size {
+		return false
+	}
+	r.total += size
+	r.byTenant[tenant] += size
+	return true
+}
+
+func (r *room) free(tenant string, size int64) {
+	r.Lock()
+	defer r.Unlock()
+	r.total -= size
+	r.byTenant[tenant] -= size
+	if r.byTenant[tenant] == 0 {
+		delete(r.byTenant, tenant)
+	}
+}
 
 // MaxRequestBytes bounds the files of one request together.
 func (s *Service) MaxRequestBytes() int64 { return filesPerRequest * s.MaxBytes }
@@ -77,11 +117,11 @@ func (s *Spool) fail(err error) error {
 type spoolWriter struct{ *Spool }
 
 func (w spoolWriter) Write(data []byte) (int, error) {
-	w.size += int64(len(data))
-	if w.service.spooled.Add(int64(len(data))) > filesPerNode*w.service.MaxBytes {
-		w.refusal = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this node has too many uploads under way")
+	if !w.service.spooled.take(w.tenant, int64(len(data)), filesPerNode*w.service.MaxBytes) {
+		w.refusal = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this tenant has too many uploads under way at this node")
 		return 0, io.ErrShortWrite
 	}
+	w.size += int64(len(data))
 	n, err := w.file.Write(data)
 	return n, w.fail(err)
 }
@@ -91,5 +131,5 @@ func (s *Spool) Close() {
 	if s.file != nil {
 		_ = s.file.Close() // Nothing of it is needed any more.
 	}
-	s.service.spooled.Add(-s.size)
+	s.service.spooled.free(s.tenant, s.size)
 }

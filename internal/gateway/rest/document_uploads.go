@@ -49,7 +49,7 @@ const (
 )
 
 func uploadDocument(c *call) {
-	spool := c.documents.NewSpool()
+	spool := c.documents.NewSpool(c.r.Context(), c.tenant())
 	defer spool.Close()
 	id := c.parameter("documentId")
 	if id == "." || id == ".." || id == "batch" {
@@ -83,7 +83,7 @@ type FailedDocument struct {
 }
 
 func uploadDocuments(c *call) {
-	spool := c.documents.NewSpool()
+	spool := c.documents.NewSpool(c.r.Context(), c.tenant())
 	defer spool.Close()
 	uploads := c.readUploads(spool, "files", "metadataList", c.documents.MaxRequestBytes())
 	if c.problem != nil {

@@ -21,6 +21,7 @@ const (
 	requestTag, requestID, requestProbablyNew   = 1, 2, 90
 	requestPublish, requestBroadcast            = 4, 8
 	requestCancel, requestErase, requestSuspend = 10, 173, 176
+	requestDeleteDocument, requestForgetDiscard = 422, 424
 	// The name is the first field of both of those. In a request to an instance, the key is.
 	nameField, keyField = 1, 1
 
@@ -103,7 +104,7 @@ func classifyRequest(request []byte) flow.Ticket {
 			}
 			ticket.Flow.Source = liveSource(commandRequest, kind, 0)
 		}
-		ticket.NeedsRoom = kind != requestCancel && kind != requestErase && kind != requestSuspend
+		ticket.NeedsRoom = kind != requestCancel && kind != requestErase && kind != requestSuspend && kind != requestDeleteDocument && kind != requestForgetDiscard
 		break
 	}
 	return ticket

@@ -89,7 +89,7 @@ func TestOnlyTheRequestsThatStopOrDeleteNeedNoRoom(t *testing.T) {
 	for i := range ops.Len() {
 		req := &api.Request{RequestId: "id"}
 		req.ProtoReflect().Mutable(ops.Get(i))
-		want := !slices.Contains([]protoreflect.Name{"cancel", "erase", "suspend"}, ops.Get(i).Name())
+		want := !slices.Contains([]protoreflect.Name{"cancel", "erase", "suspend", "delete_document", "forget_discard"}, ops.Get(i).Name())
 		require.Equal(t, want, Classify(encoded(&record.Command{Request: req})).NeedsRoom, req)
 		require.Equal(t, want, Classify(encoded(&record.Command{Request: req, Definitions: []uint64{1}})).NeedsRoom, req)
 	}

@@ -104,6 +104,9 @@ spec:
             {{- if or .Values.backups.s3 .Values.backups.claim }}
             - --backup-dir={{ .Values.backups.s3 | default "/backups" }}
             {{- end }}
+            {{- if or .Values.documents.s3 .Values.documents.claim }}
+            - --documents={{ .Values.documents.s3 | default "/documents" }}
+            {{- end }}
             {{- with .Values.backups.every }}
             - --backup-every={{ . }}
             {{- end }}
@@ -154,6 +157,9 @@ spec:
             {{- if .Values.storage.stateSize }}
             - {name: state, mountPath: /state}
             {{- end }}
+            {{- if .Values.documents.claim }}
+            - {name: documents, mountPath: /documents}
+            {{- end }}
             {{- if .Values.backups.claim }}
             - {name: backups, mountPath: /backups}
             {{- end }}
@@ -167,6 +173,10 @@ spec:
         # The high-water mark must outlive the container but not the pod, and must not be in a snapshot of the data volume.
         - name: marks
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
+        {{- with .Values.documents.claim }}
+        - name: documents
+          persistentVolumeClaim: {claimName: {{ . }}}
+        {{- end }}
         {{- with .Values.backups.claim }}
         - name: backups
           persistentVolumeClaim: {claimName: {{ . }}}

@@ -1,0 +1,35 @@
+package documents
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func TestNoTenantTakesAllTheRoomForUploads(t *testing.T) {
+	s := new(cluster).node(t, t.TempDir())
+	var open []*Spool
+	fill := func(ctx context.Context, tenant string) (files int) {
+		for ; ; files++ {
+			spool := s.NewSpool(ctx, tenant)
+			open = append(open, spool)
+			if _, refusal, _ := spool.Add(strings.NewReader(strings.Repeat("x", int(s.MaxBytes)))); refusal != nil {
+				require.Equal(t, api.Code_RESOURCE_EXHAUSTED, refusal.Code)
+				return files
+			}
+		}
+	}
+	ofTheDefault := api.WithCaller(t.Context(), api.Caller{Role: api.RoleWrite, Grants: api.Grants{Tenants: api.TenantsNamed(api.DefaultTenant)}})
+	require.Equal(t, filesPerNode/2, fill(ofTheDefault, ""))
+	require.Zero(t, fill(ofTheDefault, "acme"), "it has used the share of a tenant that is not its own")
+	require.Equal(t, filesPerNode/4, fill(t.Context(), "acme"))
+	for _, spool := range open {
+		spool.Close()
+	}
+	require.Zero(t, s.spooled.total)
+	require.Empty(t, s.spooled.byTenant)
+}
