@@ -211,8 +211,14 @@ func instanceOf(resp *api.Response) Instance {
 	}), list(i.GetElements(), elementCountOf), list(i.GetJoins(), joinOf), i.GetHoldBefore()}
 }
 
+func pageOfJournal(c *call) *api.GetJournal {
+	return &api.GetJournal{From: c.query("from"), History: c.query("history"), Limit: uint32(min(c.query("limit"), math.MaxUint32))}
+}
+
 func getJournal(c *call) *api.Request {
-	op := &api.GetJournal{InstanceKey: c.path("key"), From: c.query("from"), History: c.query("history"), Limit: uint32(min(c.query("limit"), math.MaxUint32))}
+	key := c.path("key")
+	op := pageOfJournal(c)
+	op.InstanceKey = key
 	if wait := c.query("wait"); wait > 0 {
 		op.Await = &api.Await{Timeout: int64(wait)}
 	}

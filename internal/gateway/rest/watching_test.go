@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -37,4 +38,31 @@ func TestOnlyALastingRefusalKeepsABrowserFromConnectingAgain(t *testing.T) {
 	for code, status := range map[api.Code]int{api.Code_NOT_FOUND: 404, api.Code_INVALID_STATE: 409, api.Code_UNAVAILABLE: 200} {
 		require.Equal(t, status, watch(New(&gatewaytest.Script{Failures: []api.Code{code}}), "").Code)
 	}
+}
+
+func TestAStreamByBusinessIDKeepsItsInstanceAndItsHistory(t *testing.T) {
+	var reads []*api.GetJournal
+	searches := 0
+	h := New(gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+		op := req.GetGetJournal()
+		if op == nil {
+			searches++
+			done(&api.Response{Result: &api.Response_Found{Found: &api.Found{Items: []*api.Item{{Instance: &api.View{InstanceKey: 7}}}}}})
+			return
+		}
+		reads = append(reads, op)
+		done(&api.Response{Result: &api.Response_Journal{Journal: &api.Journal{Events: []*api.Event{{Version: op.From}}, JournalVersion: 2, Ended: true, History: 5}}})
+	}))
+	stream := func(lastEventID string) *httptest.ResponseRecorder {
+		r := newRequest("GET", "/api/v1/journal?businessId=S-1", "")
+		r.Header.Set("Accept", eventsType)
+		r.Header.Set("Last-Event-ID", lastEventID)
+		return answer(h, r)
+	}
+	require.Regexp(t, `(?s)^id: 1-5-7\n.*id: 2-5-7\n.*event: end`, stream("").Body.String())
+	require.Contains(t, stream("1-4-6").Body.String(), "id: 2-5-6\n")
+	require.Contains(t, watch(h, "1-3").Body.String(), "id: 2-5\n")
+	require.Equal(t, http.StatusBadRequest, stream("1").Code)
+	require.Equal(t, 1, searches)
+	require.Equal(t, []uint64{0, 5, 4, 3}, list(reads, (*api.GetJournal).GetHistory))
 }

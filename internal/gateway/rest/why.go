@@ -35,14 +35,7 @@ func explain(c *call, _ *noBody) *Explanation {
 		c.invalid("id is missing: give a business id or the key of an instance")
 		return nil
 	}
-	ask := func(ctx context.Context, req *api.Request) *api.Response {
-		reader := *c
-		reader.r = c.r.WithContext(ctx)
-		response := reader.submit(req)
-		c.forget(response) // Only a few sentences are kept of it.
-		return response
-	}
-	found, refusal := why.Explain(c.r.Context(), ask, id)
+	found, refusal := why.Explain(c.r.Context(), c.askAside, id)
 	if refusal != nil {
 		c.problem = problemOf(refusal)
 		return nil
@@ -52,4 +45,13 @@ func explain(c *call, _ *noBody) *Explanation {
 
 func findingOf(f *why.Finding) Finding {
 	return Finding{f.Cause, f.Trouble, f.Fine, f.Text, f.Advice, f.Count, Key(f.Instance.GetInstanceKey()), f.Instance.GetJournalVersion(), f.ElementID, optionalTime(f.Since)}
+}
+
+// askAside makes a read of which little is kept.
+func (c *call) askAside(ctx context.Context, req *api.Request) *api.Response {
+	reader := *c
+	reader.r = c.r.WithContext(ctx)
+	response := reader.submit(req)
+	c.forget(response)
+	return response
 }

@@ -116,13 +116,8 @@ func (q *inquiry) resolve(id string) ([]*api.Instance, *api.Response) {
 			return []*api.Instance{byKey.GetInstance()}, nil
 		}
 	}
-	byID := q.searchRoots(id, maxRoots, &api.Condition{Field: api.FieldEndDate, Operator: api.Condition_ABSENT})
+	byID, isCut := q.latestRoots(id)
 	found := byID.GetFound()
-	isCut := found.GetNext() != nil || len(found.GetCoverage().GetMissingShards()) > 0
-	if byID.Code == api.Code_OK && len(found.Items) == 0 && !isCut {
-		byID = q.searchRoots(id, 1) // None is active.
-		found = byID.GetFound()
-	}
 	missing := found.GetCoverage().GetMissingShards()
 	switch {
 	case byID.Code != api.Code_OK:
@@ -140,6 +135,38 @@ func (q *inquiry) resolve(id string) ([]*api.Instance, *api.Response) {
 		return nil, api.Failure(api.Code_NOT_FOUND, "no instance has %q as its key or its business id: none was started with it, or that is no longer kept", id)
 	}
 	return nil, nil
+}
+
+// latestRoots finds the active instances that were started with a business id, or else the newest one. isCut says that more may be active.
+func (q *inquiry) latestRoots(businessID string, conditions ...*api.Condition) (_ *api.Response, isCut bool) {
+	response := q.searchRoots(businessID, maxRoots, append(conditions, &api.Condition{Field: api.FieldEndDate, Operator: api.Condition_ABSENT})...)
+	found := response.GetFound()
+	isCut = found.GetNext() != nil || len(found.GetCoverage().GetMissingShards()) > 0
+	if response.Code == api.Code_OK && len(found.Items) == 0 && !isCut {
+		response = q.searchRoots(businessID, 1, conditions...)
+	}
+	return response, isCut
+}
+
+// KeyOf answers with the key of the one instance that a business id stands for now. The process may be empty.
+func KeyOf(ctx context.Context, ask Ask, businessID, processID string) *api.Response {
+	q := &inquiry{ctx: ctx, ask: ask, deadline: time.Now().Add(readTimeout)}
+	var conditions []*api.Condition
+	if processID != "" {
+		conditions = append(conditions, textIs(api.FieldProcessID, processID))
+	}
+	response, isCut := q.latestRoots(businessID, conditions...)
+	switch found := response.GetFound(); {
+	case response.Code != api.Code_OK:
+		return response
+	case len(found.Items) > 1:
+		return api.Failure(api.Code_INVALID_STATE, "active instances of several processes have the business id %q: give processDefinitionId too", businessID)
+	case len(found.Items) == 1 && (!isCut || processID != ""):
+		return &api.Response{Key: found.Items[0].Instance.InstanceKey}
+	case isCut || found.Next != nil || len(found.GetCoverage().GetMissingShards()) > 0:
+		return api.RefuseForNow(api.Code_UNAVAILABLE, "the shard of this business id has not answered in time")
+	}
+	return api.Failure(api.Code_NOT_FOUND, "no instance has the business id %q: none was started with it, or that is no longer kept", businessID)
 }
 
 func (q *inquiry) searchRoots(businessID string, limit uint32, conditions ...*api.Condition) *api.Response {
