@@ -70,6 +70,7 @@ func (s schemas) promotionOperations() dict {
 	promote := operation("Promote a standby", "Makes the standby a cluster that serves, and stops its primary. "+
 		"The order lapses within seconds, so repeat it until the answer names a cluster or has a refusal.")
 	promote["requestBody"] = dict{"required": true, "content": s.content(jsonType, reflect.TypeFor[PromotionOrder]())}
+	promote["responses"].(dict)["400"] = s.problem("Refused: acceptDataLoss is not set.")
 	return dict{
 		"get":  s.secured(api.RoleRead, operation("Read the position of a standby", "Speaks of the node that is asked, and of no other.")),
 		"post": s.secured(api.RoleAdmin, promote),
