@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"log/slog"
@@ -56,7 +57,7 @@ var nowhere = unit{
 	"unit": "nowhere", "definition": "9001", "next": "9002", "quick": "9003", "decision": "9004", "instance": "9000000000",
 	"job": "9000000001", "task": "9000000002", "incident": "9000000003", "care": "9000000004", "variable": "9000000005",
 	"evaluation": "9000000000-7", "message": "9000000006", "signal": "9000000007", "batch": "9000000008", "form": "9005", "requirements": "9006",
-	"tenant": api.DefaultTenant,
+	"tenant": api.DefaultTenant, "business": "unused",
 }
 
 // secret is the value of a variable of each instance.
@@ -145,7 +146,8 @@ func (c *company) deploy(name string) unit {
 func (c *company) unit(name string) unit {
 	u := maps.Clone(c.deployed[name])
 	key, _ := strconv.ParseUint(u["definition"], 10, 64)
-	op := &api.Start{DefinitionKey: key, Variables: fmt.Appendf(nil, `{"note":"%s of %s"}`, secret, name)}
+	u["business"] = "b" + rand.Text()
+	op := &api.Start{DefinitionKey: key, BusinessId: u["business"], Variables: fmt.Appendf(nil, `{"note":"%s of %s"}`, secret, name)}
 	started := c.askers[c.tokens["admin"]](&api.Request{Op: &api.Request_Start{Start: op}})
 	require.Equal(c.t, api.Code_OK, started.Code, started.Detail)
 	u["instance"] = fmt.Sprint(started.Key)

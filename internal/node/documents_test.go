@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,9 +22,26 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
-// isAboutDocuments reports whether an entry point is left to this file. No grant names a document, so the samples of other entry points do not fit.
+// documentRequests are refused to every client.
+var documentRequests = strings.Fields("store_document get_document delete_document list_discards forget_discard choose_store")
+
+// A documentUse is a valid use of a route, in which {id}, {hash} and {instance} stand for what it is about.
+type documentUse struct {
+	path, body string
+	writes     bool
+}
+
+// documentRoutes take the place of samples, since no grant names a document. TestEachRoleLearnsNothingOfForeignDocuments tries them.
+var documentRoutes = map[string]documentUse{
+	"POST /v2/documents":                    {"?documentId={id}", form("file", "x", "metadata", `{"processInstanceKey":"{instance}"}`), true},
+	"POST /v2/documents/batch":              {"/batch", form("files", "x", "metadataList", `{"processInstanceKey":"{instance}"}`), true},
+	"GET /v2/documents/{documentId}":        {"/{id}?contentHash={hash}", "", false},
+	"POST /v2/documents/{documentId}/links": {"/{id}/links?contentHash={hash}", "", false},
+	"DELETE /v2/documents/{documentId}":     {"/{id}", "", true},
+}
+
 func isAboutDocuments(entryPoint string) bool {
-	return strings.Contains(entryPoint, "document") || strings.Contains(entryPoint, "discard") || strings.Contains(entryPoint, "choose_store")
+	return documentRoutes[entryPoint].path != "" || slices.Contains(documentRequests, entryPoint)
 }
 
 // form takes the names and the contents of parts in turn.
@@ -33,8 +52,15 @@ func form(parts ...string) (body string) {
 	return body + "--part--"
 }
 
-// fetch sends a request under the name of a token, or without any, with the names and the values of headers in turn.
-func (c *company) fetch(status int, who, method, path, body string, headers ...string) (string, http.Header) {
+func (c *company) fetch(want int, who, method, path, body string, headers ...string) (string, http.Header) {
+	c.t.Helper()
+	status, reply, header := c.exchange(who, method, path, body, headers...)
+	require.Equal(c.t, want, status, "%s: %.300s", who, reply)
+	return reply, header
+}
+
+// exchange sends a request under the name of a token, or without any, with the names and the values of headers in turn.
+func (c *company) exchange(who, method, path, body string, headers ...string) (int, string, http.Header) {
 	c.t.Helper()
 	req, err := http.NewRequestWithContext(c.t.Context(), method, fmt.Sprintf("http://%s%s", c.httpListener.Addr(), path), strings.NewReader(body))
 	require.NoError(c.t, err)
@@ -53,8 +79,7 @@ func (c *company) fetch(status int, who, method, path, body string, headers ...s
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(resp.Body)
 	require.NoError(c.t, err)
-	require.Equal(c.t, status, resp.StatusCode, "%s: %.300s", who, reply)
-	return string(reply), resp.Header
+	return resp.StatusCode, string(reply), resp.Header
 }
 
 func (c *company) upload(who, id, content, metadata string, headers ...string) (ref rest.DocumentReference) {
@@ -181,7 +206,7 @@ func TestRolesTenantsAndLinksReachOnlyTheirDocuments(t *testing.T) {
 		c.fetch(status(writes, 204), role, "DELETE", "/v2/documents/"+role, "")
 	}
 	for _, d := range c.entryPoints() {
-		if isAboutDocuments(d.name) && !strings.Contains(d.name, "/") {
+		if slices.Contains(documentRequests, d.name) {
 			code, reply := d.try(c.tokens["admin"], sample{})
 			require.Equal(t, api.Code_PERMISSION_DENIED, code, "%s: %s", d.name, reply)
 		}
@@ -210,5 +235,39 @@ func TestRolesTenantsAndLinksReachOnlyTheirDocuments(t *testing.T) {
 		company.fetch(204, "admin", "DELETE", "/v2/documents/invoice", "")
 		company.upload("admin", "invoice", "another", "")
 		company.fetch(404, nobody, "GET", link, "")
+	}
+}
+
+func TestEachRoleLearnsNothingOfForeignDocuments(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	c := startCompany(t, lesserRoles)
+	acme := c.in("acme")
+	for own, other := range map[*company]*company{c: acme, acme: c} {
+		id := "of-" + api.TenantID(other.tenant)[1:4]
+		hash := other.upload("admin", id, "secret", "").ContentHash
+		instance := other.unit("retail")["instance"]
+		roles := slices.Collect(maps.Keys(lesserRoles))
+		if own == acme {
+			roles = append(roles, "reader", "writer", "admin")
+		}
+		for _, role := range roles {
+			for route, use := range documentRoutes {
+				answerFor := func(id, instance string) string {
+					fill := strings.NewReplacer("{id}", id, "{hash}", hash, "{instance}", instance).Replace
+					method, _, _ := strings.Cut(route, " ")
+					status, reply, _ := own.exchange(role, method, "/v2/documents"+fill(use.path), fill(use.body))
+					return fmt.Sprint(status, strings.NewReplacer(id, "ID", instance, "KEY").Replace(reply))
+				}
+				want := map[bool]string{true: "^207.*404", false: "^404"}[use.path == "/batch"]
+				if slices.Contains([]string{"monitor", "broadcast", "evaluate"}, role) || use.writes && strings.HasPrefix(role, "read") {
+					want = "^403"
+				}
+				foreign := answerFor(id, instance)
+				require.Regexp(t, want, foreign, "%s as %s", route, role)
+				require.Equal(t, answerFor("unused", nowhere["instance"]), foreign, "%s as %s", route, role)
+			}
+		}
+		other.fetch(200, "admin", "GET", "/v2/documents/"+id, "")
 	}
 }

@@ -66,6 +66,8 @@ func Sample(req *api.Request) *api.Response {
 		if op.Start.Await != nil {
 			resp.Result = &api.Response_Instance{Instance: &api.Instance{Summary: view, Variables: variables}}
 		}
+	case *api.Request_GetDocument:
+		resp.Result = &api.Response_Document{Document: SampleDocument()}
 	case *api.Request_EvaluateConditions:
 		started := []*api.StartedInstance{{Key: 16, DefinitionKey: definition.Key}}
 		resp.Result = &api.Response_StartedInstances{StartedInstances: &api.StartedInstances{Instances: started}}

@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"encoding/json"
+	"reflect"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -24,26 +25,29 @@ func FuzzBodies(f *testing.F) {
 			`{"processDefinitionKey":"9223372036854775807","timeToLive":9223372036854775807,"name":"m","retryBackOff":9223372036854775807}`,
 			`{"type":"t","timeout":9223372036854775807,"maxJobsToActivate":1,"fetchVariable":["a"],"changeset":{"retries":1}}`,
 			"--part\nContent-Disposition: form-data; name=resources; filename=\"a\xff.bpmn\"\n\n<x/>\n--part--",
+			"--part\nContent-Disposition: form-data; name=file; filename=\"a\xff.pdf\"\n\nx\n--part\nContent-Disposition: form-data; name=metadata\n\n{\"fileName\":\"\\ud800\"}\n--part--",
+			"--part\nContent-Disposition: form-data; name=files\nX-Document-Metadata: {\"processInstanceKey\":\"7\"}\n\nx\n--part--",
 		} {
 			f.Add(uint8(i), "r", body)
 		}
 	}
 	var passed *api.Request
-	h := New(gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+	h := withStore(f, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
 		passed = req
 		done(gatewaytest.Sample(req))
 	}))
 	f.Fuzz(func(t *testing.T, index uint8, id, body string) {
 		route := routes[int(index)%len(routes)]
-		if route.request.serve != nil {
-			return // It needs a store.
-		}
-		r := newRequest(route.method, strings.NewReplacer("{key}", "1", "{id}", "1", "{tenantId}", "acme").Replace(route.path), body)
+		r := newRequest(route.method, strings.NewReplacer("{key}", "1", "{id}", "1", "{tenantId}", "acme", "{link}", sampleLink).Replace(route.path), body)
 		r.Header.Set(RequestIDHeader, id)
 		passed = nil
 		w := answer(h, r)
-		require.Contains(t, []int{200, 201, 204, 400, 413}, w.Code)
-		require.True(t, w.Code == 204 || w.Header().Get("Content-Type") == xmlType || json.Valid(w.Body.Bytes()))
+		statuses := []int{200, 201, 204, 400, 413}
+		if strings.HasPrefix(route.path, documentsPath) && !strings.HasPrefix(body, "--part") && route.request.body != reflect.TypeFor[linkRequest]() {
+			statuses = append(statuses, 415)
+		}
+		require.Contains(t, statuses, w.Code)
+		require.True(t, w.Code == 204 || w.Header().Get("Content-Type") == xmlType || w.Header().Get("Content-Disposition") != "" || json.Valid(w.Body.Bytes()))
 		require.Equal(t, w.Code < 300, passed != nil)
 		if passed != nil {
 			require.NoError(t, protorange.Range(passed.ProtoReflect(), func(path protopath.Values) error {

@@ -17,7 +17,7 @@ import (
 
 // refusalOf requires that a request is refused before the backend sees it.
 func refusalOf(t *testing.T, method, path, body string) string {
-	w := answer(New(new(gatewaytest.Script)), newRequest(method, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "1"), body))
+	w := answer(withStore(t, new(gatewaytest.Script)), newRequest(method, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "1"), body))
 	require.Equal(t, http.StatusBadRequest, w.Code, "%s %s %s", method, path, body)
 	var p Problem
 	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &p))
@@ -49,7 +49,17 @@ func withStrayMember(t *testing.T, typ reflect.Type) (texts []string) {
 func TestEveryRouteRefusesAnUnknownNameAtEveryDepth(t *testing.T) {
 	for _, route := range routes {
 		require.Contains(t, refusalOf(t, route.method, route.path+"?stray=1", ""), `"stray"`)
-		if body := route.request.body; body != nil && body != reflect.TypeFor[deploymentForm]() && route.request.serve == nil {
+		switch body := route.request.body; body {
+		case nil, reflect.TypeFor[deploymentForm]():
+		case reflect.TypeFor[documentForm](), reflect.TypeFor[documentsForm]():
+			metadata, _, _ := strings.Cut(body.Field(1).Tag.Get("json"), ",")
+			for _, name := range []string{metadata, "stray"} {
+				for _, text := range withStrayMember(t, reflect.TypeFor[metadataRequest]()) {
+					form := "--part\nContent-Disposition: form-data; name=" + name + "\n\n" + text + "\n--part--"
+					require.Contains(t, refusalOf(t, route.method, route.path, form), "stray", "%s %s", route.path, form)
+				}
+			}
+		default:
 			for _, text := range withStrayMember(t, body) {
 				require.Contains(t, refusalOf(t, route.method, route.path, text), "stray", "%s %s", route.path, text)
 			}

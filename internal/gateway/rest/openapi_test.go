@@ -62,6 +62,8 @@ func (d document) requireDescribes(t *testing.T, r *http.Request, body string, w
 	require.Contains(t, op.Responses, strconv.Itoa(w.Code))
 	if w.Header().Get("Content-Type") == xmlType {
 		require.Contains(t, op.Responses[strconv.Itoa(w.Code)].Content, xmlType)
+	} else if w.Header().Get("Content-Disposition") != "" {
+		require.Contains(t, op.Responses[strconv.Itoa(w.Code)].Content, "*/*")
 	} else if w.Body.Len() > 0 {
 		var got any
 		require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))

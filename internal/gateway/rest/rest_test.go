@@ -5,15 +5,19 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/millrace-io/millrace/internal/gateway/documents"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -47,7 +51,7 @@ func TestScripts(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			line, body, _ := strings.Cut(d.Input, "\n")
 			method, target, _ := strings.Cut(line, " ")
-			r := newRequest(method, target, body)
+			r := newRequest(method, strings.Replace(target, "{link}", sampleLink, 1), body)
 			engine := new(gatewaytest.Script)
 			var id, code string
 			if d.MaybeScanArgs(t, "id", &id) {
@@ -56,21 +60,37 @@ func TestScripts(t *testing.T) {
 			if d.MaybeScanArgs(t, "engine", &code) {
 				engine.Failures = []api.Code{api.Code(api.Code_value[code])}
 			}
-			w := answer(New(engine), r)
+			h := New(engine)
+			if strings.HasSuffix(path, "documents") {
+				h = withStore(t, engine)
+			}
+			w := answer(h, r)
 			if len(engine.Seen()) > 0 {
 				document.requireDescribes(t, r, body, w)
 			}
 			if w.Code < 300 {
 				succeeded[r.Method+" "+r.Pattern] = true
 			}
-			return transcript(engine.Seen(), w)
+			return madeUp.ReplaceAllString(transcript(engine.Seen(), w), "$1$2…")
 		})
 	})
 	for _, route := range routes {
-		if route.request.serve == nil { // Those of documents need a store, and are tested in package node.
-			require.Contains(t, succeeded, route.method+" "+route.path)
-		}
+		require.Contains(t, succeeded, route.method+" "+route.path)
 	}
+}
+
+// madeUp matches what differs from run to run: a random name, and a link with its end.
+var madeUp = regexp.MustCompile(`((?:id|object):"|"documentId":")[A-Z2-7]{26}|(document-links/)[\w-]+","expiresAt":"[^"]+`)
+
+// sampleLink is valid for the document that the fake engine finds.
+var sampleLink = documents.Link(gatewaytest.SampleDocument(), time.UnixMilli(1<<45))
+
+func withStore(t testing.TB, engine api.Backend) *Mux {
+	m := New(engine)
+	m.ServeDocuments(documents.New(documents.Config{
+		Store: gatewaytest.Store{}, Backend: engine, MaxBytes: 1 << 10, SpoolDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return "cluster" },
+	}))
+	return m
 }
 
 func transcript(seen []*api.Request, w *httptest.ResponseRecorder) string {
