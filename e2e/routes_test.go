@@ -74,6 +74,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useLookUpRoutes(d)
 	useAdHocRoutes(d)
 	useDocumentRoutes(d)
+	useJobLimitRoutes(d)
 	useHistoryRoutes(d)
 	useConditionalRoute(d)
 	useTenantRoutes(d)
@@ -110,6 +111,8 @@ func useEventRoutes(d endpoint, key rest.Key, o order) {
 }
 
 func useDocumentRoutes(d endpoint) {
+	tracked := answer[rest.Started](d, post(object{"processDefinitionId": "order", "businessId": "tracked"}, "/v2/process-instances")).ProcessInstanceKey
+	require.Equal(d.t, tracked, read[rest.FirstPage](d, "/api/v1/journal?businessId=tracked&processDefinitionId=order").ProcessInstanceKey)
 	scan := file{"scan.txt", []byte("due: 12")}
 	one := answer[rest.DocumentReference](d, upload("/v2/documents", "file", scan))
 	require.Len(d.t, answer[rest.UploadedDocuments](d, upload("/v2/documents/batch", "files", scan, scan)).CreatedDocuments, 2)
@@ -119,6 +122,13 @@ func useDocumentRoutes(d endpoint) {
 	require.Equal(d.t, "due: 12", d.must(get("/v2/documents/%s", one.DocumentID)).body)
 	d.must(write("DELETE", nil, "/v2/documents/%s", one.DocumentID))
 	require.Equal(d.t, http.StatusNotFound, d.send(get("%s", link.Path)).status)
+}
+
+func useJobLimitRoutes(d endpoint) {
+	d.must(write("PUT", object{"perSecond": 50}, "/api/v1/job-limits/weigh"))
+	require.Contains(d.t, d.must(get("/api/v1/job-limits")).body, "weigh")
+	d.must(write("DELETE", nil, "/api/v1/job-limits/weigh"))
+	require.NotContains(d.t, d.must(get("/api/v1/job-limits")).body, "weigh")
 }
 
 func useNodeRoutes(d endpoint) {

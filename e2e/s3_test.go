@@ -50,6 +50,10 @@ func startS3(t *testing.T) (bucket string) {
 	return bucket
 }
 
+func TestDocumentsInS3OutlastAKilledNodeAndADrill(t *testing.T) {
+	useDocuments(t, "s3://backups/documents", filepath.Join(startS3(t), "documents"))
+}
+
 func TestAFileOfManyPartsAppearsInS3OnlyOnceItIsWhole(t *testing.T) {
 	startS3(t)
 	place, err := s3.At("s3://backups/some/prefix/")

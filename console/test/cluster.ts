@@ -98,9 +98,11 @@ export const test = base.extend<{ programs: Programs }>({
     page.on("pageerror", (error) => faults.push(String(error.stack)));
     page.on("console", (line) => /Content Security Policy/.test(line.text()) && faults.push(line.text()));
     // A sign-in takes the whole page to the provider, which is not a call.
+    // A preview is a blob: address of the page's own origin.
+    const isOwn = (url: string) => url.replace(/^blob:/, "").startsWith(baseURL!);
     page.on(
       "request",
-      (request) => request.url().startsWith(baseURL!) || request.isNavigationRequest() || faults.push(`called ${request.url()}`),
+      (request) => isOwn(request.url()) || request.isNavigationRequest() || faults.push(`called ${request.url()}`),
     );
     await use(page);
     expect(faults).toEqual([]);

@@ -7,8 +7,7 @@ const note = { type: "textfield", key: "note", label: "Note" };
 const formOf = (id: string, components: object[]) => JSON.stringify({ id, type: "default", schemaVersion: 16, components });
 
 /** begin starts a process whose task has a form, and a listener for each of some events. */
-async function begin(programs: Programs, fields: object[], listeners: string[] = [], variables = {}) {
-  const id = ownId("form");
+async function begin(programs: Programs, fields: object[], listeners: string[] = [], variables = {}, id = ownId("form")) {
   const { deployments } = await programs.deployText(`${id}.form`, formOf(id, fields));
   await programs.deployText(`${id}.bpmn`, model(id, [userTask("review", id, listeners), job("pay")]));
   const key = await programs.start(id, id, variables);
@@ -103,11 +102,19 @@ test("a clerk attaches a file, and another task shows it", async ({ page, progra
   const { photo } = await stored();
   expect(photo).toMatchObject([{ metadata: { fileName: "dent.png", processInstanceKey: key } }]);
 
-  const next = await begin(programs, [{ type: "documentPreview", dataSource: "=photo" }, picker], [], { photo });
+  // In a form's expressions, a picker's key stands for what has been picked there. So the preview has another variable.
+  const variables = { photo, earlier: photo };
+  const next = await begin(
+    programs,
+    [{ type: "documentPreview", dataSource: "=earlier" }, picker],
+    [],
+    variables,
+    ownId("preview"),
+  );
   await page.goto(next.url);
   await expect(page.getByAltText("dent.png")).toHaveJSProperty("naturalWidth", 1);
   await complete(page);
-  expect(await next.stored()).toEqual({ photo });
+  expect(await next.stored()).toEqual(variables);
 });
 
 test("a form stays while a listener is asked about a claim", async ({ page, programs }) => {

@@ -1,24 +1,42 @@
 package sim
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
-// describeDocument takes the steps of an upload as a node does, but writes no bytes.
+// describeDocument takes the steps of an upload as a node does, but writes no bytes. Like a client, it begins again if the last is refused for now.
 func (w *world) describeDocument(instance uint64) *api.Document {
-	d := &api.Document{Id: w.fresh("scan"), Object: w.fresh("object"), InstanceKey: instance}
-	for _, step := range []api.StoreDocument_Step{api.StoreDocument_RESERVE, api.StoreDocument_ATTACH, api.StoreDocument_COMMIT} {
-		op := api.UploadStep(d, step)
-		if key := w.sendUntilAnswered(&api.Request{RequestId: "upload", Op: op}, w.nodes...).Key; key != 0 {
-			d.Object = api.ReservedObject(d.Object, key)
+	d := &api.Document{Id: w.fresh("scan"), InstanceKey: instance}
+	request := func(step api.StoreDocument_Step) *api.Request {
+		return &api.Request{RequestId: "upload", Op: api.UploadStep(proto.CloneOf(d), step)}
+	}
+	for {
+		d.Object = w.fresh("object")
+		key := w.sendUntilAnswered(request(api.StoreDocument_RESERVE), w.nodes...).Key
+		w.must(key != 0, "a refused attempt has stored %v", d)
+		d.Object = api.ReservedObject(d.Object, key)
+		w.sendUntilAnswered(request(api.StoreDocument_ATTACH), w.nodes...)
+		var response *api.Response
+		w.persist(func(via *node) (e record.Exchange) {
+			e, response = w.exchange(via, request(api.StoreDocument_COMMIT))
+			if strings.Contains(e.Detail, "nothing was stored, try again") {
+				e.Status = http.StatusConflict // The shard has judged it, and would judge a repeat alike.
+			}
+			return e
+		})
+		if response.Code != api.Code_UNAVAILABLE {
+			w.must(response.Code == api.Code_OK, "the upload of %v got %v", d, response)
+			return d
 		}
 	}
-	return d
 }
 
 func TestDocumentsOutlastAFailoverASplitAndARestoreUntilTheirErasure(t *testing.T) {
