@@ -78,7 +78,7 @@ func inParallel(count int, do func(n int)) {
 	all.Wait()
 }
 
-// The delays that it logs run from an event's time, which is taken before its commit.
+// It logs two delays, because a commit lies between an event's time and the acknowledgement of its write.
 func TestWatchersSeeEveryEventOnceThroughAFailoverAndASplit(t *testing.T) {
 	t.Parallel()
 	c := launch(t, localcluster.Config{Nodes: 3, Spares: 2, Flags: []string{"--max-connections", fmt.Sprint(*watchers + 1000)}})
@@ -106,6 +106,7 @@ func TestWatchersSeeEveryEventOnceThroughAFailoverAndASplit(t *testing.T) {
 	connected.Wait()
 
 	var scans atomic.Int64
+	var acknowledged sync.Map
 	type phase struct {
 		name        string
 		from, until time.Time
@@ -120,7 +121,9 @@ func TestWatchersSeeEveryEventOnceThroughAFailoverAndASplit(t *testing.T) {
 				time.Sleep(time.Until(from.Add(time.Duration(n) * time.Second / time.Duration(*scansPerSec))))
 				scan := scans.Add(1)
 				writes.Go(func() {
-					d.must(write("PUT", object{"variables": object{"at": scan}}, "/v2/element-instances/%d/variables", all[int(scan)*7919%len(all)].key))
+					r := write("PUT", object{"variables": object{"at": scan}}, "/v2/element-instances/%d/variables", all[int(scan)*7919%len(all)].key)
+					d.must(r)
+					acknowledged.Store(r.id, time.Now())
 				})
 			}
 		})
@@ -154,17 +157,26 @@ func TestWatchersSeeEveryEventOnceThroughAFailoverAndASplit(t *testing.T) {
 		}
 	}
 	for _, p := range phases {
-		var delays []time.Duration
+		var sinceEvent, sinceAck []time.Duration
 		for _, w := range all {
 			for n, e := range w.events {
-				if at, _ := time.Parse(time.RFC3339, string(e.Time)); at.After(p.from) && at.Before(p.until) {
-					delays = append(delays, w.arrivals[n].Sub(at).Round(100*time.Microsecond))
+				at, _ := time.Parse(time.RFC3339, string(e.Time))
+				if ack, isScan := acknowledged.Load(string(e.RequestID)); isScan && at.After(p.from) && at.Before(p.until) {
+					sinceEvent = append(sinceEvent, w.arrivals[n].Sub(at))
+					sinceAck = append(sinceAck, w.arrivals[n].Sub(ack.(time.Time)))
 				}
 			}
 		}
-		require.NotEmpty(t, delays, p.name)
-		slices.Sort(delays)
-		t.Logf("%s: %d events in %s, p50 %s, p99 %s, at most %s", p.name, len(delays), p.until.Sub(p.from).Round(time.Second),
-			delays[len(delays)/2], delays[len(delays)*99/100], delays[len(delays)-1])
+		require.NotEmpty(t, sinceEvent, p.name)
+		t.Logf("%s: %d events in %s; since their time %s; since their acknowledgement %s",
+			p.name, len(sinceEvent), p.until.Sub(p.from).Round(time.Second), spreadOf(sinceEvent), spreadOf(sinceAck))
 	}
+}
+
+func spreadOf(delays []time.Duration) string {
+	slices.Sort(delays)
+	at := func(percent int) time.Duration {
+		return delays[(len(delays)-1)*percent/100].Round(100 * time.Microsecond)
+	}
+	return fmt.Sprintf("p50 %s, p99 %s, at most %s", at(50), at(99), at(100))
 }
