@@ -13,7 +13,7 @@ This was written before the code.
 | Migration | A document belongs to the instance's key, which stays. Its `processDefinitionId` is only a label, and is not rewritten. | Versions go on counting. The caller's roles are judged again whenever the wait ends, since the instance may have left its process. |
 | Split | Every row begins with the slot of the document's id, so one successor has all rows of a document. Objects are not named after shards, and do not move. | A wait at the old shard ends with the seal, and the client's node asks the successor from the same version. |
 | Failover | The leader keeps nothing in memory. Each step of an upload can be repeated. If the uploading node dies, its reservation lapses and its object is removed. | The leader's waiters are only in memory. The client's node asks again, and a client of a dead node resumes by version. |
-| Restore | A backup has the rows, and the store has the bytes. The restored cluster needs the same store or a copy. A document that was removed since has a row and no bytes, and says so. Later objects are unknown and are left alone. | The journal may be shorter than what the client has seen. A wait from beyond its end must not pass for a quiet one. |
+| Restore | A backup has the rows, and the store has the bytes. The restored cluster needs the same store or a copy, and removes nothing until it is made the store's owner. A document that was removed since has a row and no bytes, and says so. Later objects are unknown and are left alone. | The journal may lack what the client has seen, and have other events under those versions. A wait that goes on from another history gets 409. |
 | Erasure | Erasing an instance deletes the documents that name it, before the erasure is acknowledged. The bytes go within seconds of that. An upload that is under way is refused. | The wait ends, and gets 404. |
 | Tenant | The id is qualified like any name, and an upload can name only an instance of its own tenant. An object's name has nothing that a client chose. | As for reading the journal. A business id is looked up in the caller's tenant. |
 
@@ -43,7 +43,30 @@ So a worker or a clerk must show the content's hash. Somebody who knows both the
 ## Decisions for watching
 
 A wait for events is one more kind of the wait for an instance's end, so it has that one's limits and its retries after a failover or a split. The leader holds it for two seconds at a time, and each
-new attempt judges the caller's scope again. So 10,000 quiet watchers cost 5,000 reads a second, which has not been measured. A stream of server-sent events is a loop of such waits in the gateway.
+new attempt judges the caller's scope again. So 10,000 quiet watchers cost 5,000 reads a second. A stream of server-sent events is a loop of such waits in the gateway.
+
+## Three faults that a review found
+
+Each has one rule, and tests that fail when the rule is taken out.
+
+**A store that is not the cluster's, or not its own.** A node with a private folder acknowledged uploads that nobody else could read, and took others' objects for removed.
+A restored copy deleted the live cluster's bytes. Now the catalog names a marker in the store, and the marker names the store's owner. A node checks it before and after
+each write and each page of removals, and only the owner removes; see `internal/gateway/documents/marker.go`. That costs two small reads for each upload.
+The id is in the marker's name, so that no store has to offer an exclusive create. Two other rules were rejected:
+
+- Never removing inherited objects. After a real disaster, an erasure would leave the bytes for good.
+- Taking over once the owner falls silent. A cluster that is down for maintenance looks like one that is gone.
+
+So an operator edits the marker, also after a promotion, and an alert fires while deleted documents wait for that. A stale copy of the store has the marker too, and is not noticed until an object is missing.
+
+**An erasure that misses a document.** A loss at either shard, or a backup between the steps of an upload, leaves the document and the instance in disagreement. That includes an erasure
+which the document's shard has confirmed and then forgotten. After any restore or loss, every shard now attaches its documents again, and an erased instance answers with the erasure; see
+`internal/shard/documents/repair.go`. An upload that spans a loss is refused, since the walk may have passed its place. An erasure during the walk is acknowledged before such a document goes.
+Sending the attachment as an envelope would have mended only the backup.
+
+**A watcher that gets another history.** A page now names its history, which is the last block of keys that a rollback has skipped, or zero for an instance that is younger than the last rollback.
+A wait that goes on must name the same. Leaving it out means zero, so a client that knows only versions works until a rollback, and is then refused. The generation alone misses accepted losses,
+and a hash of the last event can be the same in two histories. The price is that all watchers of older instances begin again after a restore, even those who had seen nothing that was lost.
 
 ## Measurements
 
@@ -58,44 +81,43 @@ The client repeats a failed upload at the next node. Each row is one run. An idl
 
 The objects that stayed should be those of killed uploads, whose reservations lapse after 15 minutes. No run waited for that.
 
+Those runs came before the marker.
+
+`go test ./e2e -run TestWatchersSee -v -watchers 10000 -watched-writes 500 -watched-phase 8s` opens 10,000 streams on one node, each for an instance of its own, and half of them by business id.
+It writes 500 times a second, kills another of the three nodes, and then grows the cluster to five, which splits shards. The nodes and the test shared four cores of a machine whose load was 40 to 60,
+and were built without the profile. In all three runs, every stream had exactly its journal, none had to connect again, and the watched node counted no failed request. The alerts themselves were not evaluated.
+
+A commit lies between an event's time and the acknowledgement of its write, so the table has the p99 of the delay from both, in milliseconds. The first run did not record the second.
+
+| Phase | From the event's time | From the acknowledgement |
+|---|---|---|
+| Calm | 25, 65, 85 | 31, 16 |
+| Failover, and 8 s after it | 152, 97, 29 | 83, 23 |
+| Split, and 8 s after it | 227, 68, 77 | 44, 58 |
+
+The medians from the event's time were 3 to 8 ms, and the longest delay 455 ms. **The target of 50 ms at p99 is not met here.** The calm phase varies as much as the others, which suggests waits for a core,
+but no profile was taken. The node needed `--max-connections 11000`, since the default is at most 10,000.
+
 ## State of the work
 
-### Built and tested
-
-| What | How |
+| What | Test |
 |---|---|
-| The rows: repeats, expiry, lapsed reservations, erasure of a tree, an erasure during an upload, splits | `internal/shard/documents_test.go` |
-| The rows through a failover, a split and a restore | `internal/testing/sim/documents_test.go` |
-| The five operations and links with a folder, the limit, bad input, roles, tenants, safe serving, a missing or damaged store | `internal/node/documents_test.go` |
-| S3, the Java client, and killed nodes | the script above, by hand |
-| `millrace up` with its own folder | one upload and download, by hand |
-| The REST connector's three kinds of body | `internal/connect/outbound/documents_test.go`, against a mock of a node |
-| `wait=` through a failover and a split, with 16 watchers | `internal/testing/sim/watching_test.go` |
-| Server-sent events, `Follow` and `journal --follow` | unit tests against a mock of the engine, and one of the server's flushing |
+| The rows: repeats, expiry, erasure, splits, losses and restores | `internal/shard/documents_test.go`, `journal_history_test.go` |
+| The marker, and each tenant's share of the room for uploads | `internal/gateway/documents` |
+| Drawn faults, a failover, a split and a restore | `internal/testing/sim`: `tracking_test.go`, `documents_test.go`, `watching_test.go` |
+| The routes, bad input, roles, tenants and a damaged store | `internal/node/documents_test.go`, and the scripts and the fuzzer of `internal/gateway/rest` |
+| Real nodes: a folder and S3 with a killed node and a drill, the Go client, `millrace dev`, TLS, the connector, watchers | `e2e/documents_test.go`, `s3_test.go`, `watching_test.go` |
+| The console's picker, and the preview of an image | `console/test/tasks.spec.ts` |
+| An upload that takes 39 s, which is longer than a request may | once, by hand |
 
-Six existing tests were loosened for the new routes, and somebody else should check them. In `internal/node`, the tests of roles and of tenants leave the doors of documents to
-`documents_test.go`, and `security_test.go` knows of the public link and of the requests that only a node may send. In `internal/gateway/rest`, the scripts, the fuzzer and the test of stray members skip the routes that need a store.
-
-### Built, but never run
-
-1. The console's file picker and preview, and the `blob:` sources in its policy. They only pass the type check. Run `make test-console`; the new case is in `tasks.spec.ts`. It has no PDF, and none for a clerk's role.
-2. `useDocumentRoutes` in `e2e/routes_test.go`, and Schemathesis on the new routes, which should also be given `--documents`.
-3. The connector against real nodes, documents in `millrace dev`, a link over TLS, and the renewed timeout of a slow upload.
-4. Watching on real nodes. `internal/node` was last run before watching was written, before an upload's request got the instance's key as its first field, and before a folder's objects moved into `objects`.
-5. The whole simulation, and the rest of `e2e`.
+In a form's expressions, a picker's key hides the variable of that name. So a preview of what is already stored needs another variable.
 
 ### Left to do
 
-1. **Raise `record.RulesRevision` and run `make renew-fixed-log`.** The fixed log still replays to the same rows, but an earlier build does not know the new commands. The log should get an upload.
-2. **Measure the main job.** It has gained only a few comparisons and a pointer in each envelope, and, with `--documents`, one read of each shard every five seconds. The limit of 1% is not shown.
-3. **A node cannot tell that its store is not the others'.** With a private folder, or if it starts while the disk is not mounted, it acknowledges uploads that get 409 elsewhere, and takes others' objects for removed. A marker in the store, with an id from the catalog, would refuse that. It could also keep a rehearsal of a restore from deleting the live cluster's bytes.
-4. An accepted loss, or a backup between the steps of an upload, may take the instance's note of a document and leave the document. An erasure then misses it. Nothing repairs that yet.
-5. One caller can fill a node's room for uploads, of 100 files, so that others get 503. It needs a share for each tenant. A deletion should also be let through on a nearly full disk, as an erasure is.
-6. Metrics and an alert for the store's failures and for waiting discards, a test with S3 in `make test-s3`, `--documents` in `deploy/`, methods in the Go client, and `storeResponse` in the connector.
-7. Documents and watchers in the generated stories, in `verify` and in `docs/guarantees.md`.
-8. **Watching by business id.** An id can pass to a later instance, so a stream that resumes must keep its key: look the id up once, and make the events' ids `KEY-VERSION`.
-9. **Business ids for instances that start from a message or from Kafka.** Not begun.
-10. 10,000 watchers on a node, and their delay after a commit, are not measured. Waits count in `millrace_request_seconds{operation="get_journal"}`, which no alert on latency uses, but the dashboard shows.
-11. After a restore, a journal that has grown past a watcher's version again is not noticed, and the watcher gets events of another history. The version needs the shard's generation beside it.
-
-Items 3, 4 and 11 follow from reading the code, and have not been shown by a run. Each can lose data or answer wrongly, so it needs a fix, or a known issue with its test, before a release.
+1. **Business ids for instances that start from a message or from Kafka.** Not begun. An id is unique because its start goes to its slot, but a message starts its instance in the slot of its correlation key, in the
+   commit that takes the message. If the two differ, the start has to become an envelope that can be refused, and the message must wait for the holder's end. A connector's plain start could give
+   an id at once, but request ids are scoped by it, so a new version with another expression would start a repeated record twice.
+2. The main job's cost is not measured. It has gained a few comparisons and two pointers in each envelope, and, with `--documents`, one read of each shard every five seconds.
+3. `storeResponse` in the connector, documents and watchers in `millrace verify`, and an upload in the fixed log.
+4. The console's preview of a PDF, and its picker under a clerk's role, have not been run. Nor has the case of the new alert in `alerts_test.yml`, which needs `promtool`.
+5. Waits count in `millrace_request_seconds{operation="get_journal"}`, which no alert on latency uses, but the dashboard shows.
