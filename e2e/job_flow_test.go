@@ -6,6 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
+	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
 func TestAnOperatorLimitsAndPrioritizesJobsAndAWorkerFencesThem(t *testing.T) {
@@ -46,4 +53,38 @@ func TestAnOperatorLimitsAndPrioritizesJobsAndAWorkerFencesThem(t *testing.T) {
 	d.run("job-limits", "remove", jobType)
 	require.NotContains(t, d.run("job-limits"), jobType)
 	require.Equal(t, d.waitOf(ordinary, "JOB").Key, d.nextJob(jobType).JobKey)
+}
+
+func TestZeebesProtocolHasPrioritiesAndFencedLeases(t *testing.T) {
+	t.Parallel()
+	c := launch(t, localcluster.Config{Nodes: 1})
+	d := c.endpoint(0)
+	d.deploySketch("parcel", "book: serviceTask; job book; priority =3\nstart -> book -> end")
+	parcel := d.startAs("parcel", "P-1", nil)
+	conn, err := grpc.NewClient(c.GRPCAddresses()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	zeebe := zeebepb.NewGatewayClient(conn)
+	ctx := boundedContext(t)
+
+	poll, err := zeebe.ActivateJobs(ctx, &zeebepb.Poll{Type: "book", Timeout: 200, MaxJobs: 1, WithLease: true})
+	require.NoError(t, err)
+	polled, err := poll.Recv()
+	require.NoError(t, err)
+	first := polled.Jobs[0]
+	require.EqualValues(t, 3, first.Priority)
+	require.Equal(t, "P-1", first.BusinessId)
+	_, err = zeebe.UpdateJobPriority(ctx, &zeebepb.Priority{JobKey: first.Key, Priority: new(int32(9)), LeaseToken: first.LeaseToken})
+	require.NoError(t, err)
+
+	stream, err := zeebe.StreamActivatedJobs(ctx, &zeebepb.Subscription{Type: "book", Timeout: 600_000, WithLease: true})
+	require.NoError(t, err)
+	second, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, 9, second.Priority)
+	_, err = zeebe.CompleteJob(ctx, &zeebepb.Completion{JobKey: first.Key, LeaseToken: first.LeaseToken})
+	require.Equal(t, codes.FailedPrecondition, status.Code(err), err)
+	_, err = zeebe.CompleteJob(ctx, &zeebepb.Completion{JobKey: first.Key, LeaseToken: second.LeaseToken})
+	require.NoError(t, err)
+	d.awaitState(parcel, "COMPLETED")
 }

@@ -39,9 +39,10 @@ func (c *check) batchPlan(p *api.BatchPlan) {
 		}
 		sources[mapping.SourceId] = true
 	}
-	c.search(&api.Search{Kind: api.Search_INSTANCES, Conditions: p.Conditions})
-	for _, condition := range c.flatten(api.Search_INSTANCES, p.Conditions) {
-		if lacksValue(condition) {
+	c.jobChanges(p)
+	c.search(&api.Search{Kind: p.Selects(), Conditions: p.Conditions})
+	for _, condition := range c.flatten(p.Selects(), p.Conditions) {
+		if lacksValue(p.Selects(), condition) {
 			c.invalid("what the filter compares %.40q with is empty: give a value, or leave the condition out", condition.Field)
 		}
 	}
@@ -53,12 +54,33 @@ func (c *check) batchPlan(p *api.BatchPlan) {
 	}
 }
 
-// lacksValue reports whether a condition on instances compares with no value at all, or with an empty text.
-func lacksValue(condition *api.Condition) bool {
+func (c *check) jobChanges(p *api.BatchPlan) {
+	changes := p.Retries != 0 || p.Priority != nil
+	switch {
+	case p.Type != api.BatchPlan_UPDATE_JOB:
+		if changes {
+			c.invalid("only an update of jobs has retries or a priority")
+		}
+		return
+	case !changes:
+		c.invalid("the changeset is empty: give a priority, or at least one retry")
+	case p.Retries != 0:
+		c.positive("number of retries", int64(p.Retries))
+	}
+	for _, condition := range p.Conditions {
+		isPast := func(o *api.Operand) bool { return slices.Contains(api.States[api.Search_JOBS].Past, o.Text) }
+		if condition.Field == api.FieldState && condition.Operator == api.Condition_IN && slices.ContainsFunc(condition.Operands, isPast) {
+			c.invalid("only jobs in the state CREATED are updated: resolve the incidents of failed ones instead, which gives them a retry")
+		}
+	}
+}
+
+// lacksValue reports whether a condition compares with no value at all, or with an empty text.
+func lacksValue(kind api.Search_Kind, condition *api.Condition) bool {
 	if condition.Operator == api.Condition_PRESENT || condition.Operator == api.Condition_ABSENT {
 		return false
 	}
-	isText := api.Fields[api.Search_INSTANCES][condition.Field] == api.Text
+	isText := api.Fields[kind][condition.Field] == api.Text
 	return len(condition.Operands) == 0 || isText && slices.ContainsFunc(condition.Operands, func(o *api.Operand) bool { return o.Text == "" })
 }
 

@@ -30,6 +30,7 @@ var callRoles = map[string]api.Role{
 	zeebepb.Gateway_FailJob_FullMethodName:                         api.RoleWrite,
 	zeebepb.Gateway_ThrowError_FullMethodName:                      api.RoleWrite,
 	zeebepb.Gateway_UpdateJobRetries_FullMethodName:                api.RoleWrite,
+	zeebepb.Gateway_UpdateJobPriority_FullMethodName:               api.RoleWrite,
 	zeebepb.Gateway_UpdateJobTimeout_FullMethodName:                api.RoleWrite,
 
 	zeebepb.Gateway_DeployResource_FullMethodName: api.RoleAdmin,

@@ -35,6 +35,7 @@ type (
 	TimerQueue     = timers.TimerQueue
 	Judge          = batches.Judge
 	Judgement      = batches.Judgement
+	MatchingJob    = batches.MatchingJob
 )
 
 // So are these.

@@ -171,7 +171,7 @@ func TestABatchResumesTheMembersOfACallTreeTogether(t *testing.T) {
 // resumeByBatch has a batch operation find some instances of one shard, each in a slice of its own. It returns how many that has resumed.
 func (c *cluster) resumeByBatch(found []uint64, afterSlice func(), conditions ...*api.Condition) uint64 {
 	r := c.home(found[0])
-	r.JudgeWith(func([]*api.Condition) batches.Judge {
+	r.JudgeWith(func(api.Search_Kind, []*api.Condition) batches.Judge {
 		return func(i instances.Kept) batches.Judgement {
 			return batches.Judgement{Matches: i.ShownState() == api.State_SUSPENDED}
 		}

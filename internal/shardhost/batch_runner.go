@@ -1,6 +1,9 @@
 package shardhost
 
 import (
+	"math"
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -43,7 +46,7 @@ func (b *batchRunner) poll() {
 		b.propose(slice) // Only the unfinished instance is left.
 		return
 	}
-	search := &api.Search{Kind: api.Search_INSTANCES, Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: targetsPerSlice}
+	search := &api.Search{Kind: part.Batch.Plan.Selects(), Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: targetsPerSlice}
 	b.leader.reads.Search(search, part.LastBlock+1, nil, func(reply *wire.Reply) {
 		if reply.GetResponse().GetCode() == api.Code_TOO_LARGE {
 			slice.Refusal = reply.Response.Detail
@@ -57,8 +60,12 @@ func (b *batchRunner) poll() {
 		}
 		slice.Next = found.Next
 		slice.Expected = found.Total
-		for _, item := range found.Items {
+		// An instance has one turn for all its jobs, also those that the next page would bring.
+		for _, item := range slices.CompactFunc(found.Items, func(a, b *api.Item) bool { return a.Place.Key == b.Place.Key }) {
 			slice.Targets = append(slice.Targets, &record.BatchTarget{Instance: item.Place.Key, StartedAt: item.Place.StartedAt, Version: item.Instance.JournalVersion})
+			if item.Job != nil && found.Next.GetKey() == item.Place.Key {
+				slice.Next = &api.Place{StartedAt: item.Place.StartedAt, Key: item.Place.Key, Rank: math.MaxUint64}
+			}
 		}
 		b.propose(slice)
 	})

@@ -207,6 +207,8 @@ func ofJob(job *api.Job, progress *api.JobProgress) search.Facts {
 		switch c.Field {
 		case api.FieldKind:
 			return c.Texts(job.Kind.String())
+		case api.FieldPriority:
+			return c.Number(int64(job.Priority))
 		case api.FieldListenerEvent:
 			return c.Texts(job.ListenerEvent.String())
 		case api.FieldCreationTime:

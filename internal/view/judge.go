@@ -1,6 +1,10 @@
 package view
 
 import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view/search"
@@ -8,12 +12,15 @@ import (
 
 // NewJudge is for Shard.JudgeWith. A judge reads only the instance, and not the index, and its
 // costs are estimates. So it gives the same answer on every replica.
-func (v *View) NewJudge(conditions []*api.Condition) shard.Judge {
-	s := &Search{view: v, req: &api.Search{Kind: api.Search_INSTANCES, Conditions: conditions}}
+func (v *View) NewJudge(kind api.Search_Kind, conditions []*api.Condition) shard.Judge {
+	s := &Search{view: v, req: &api.Search{Kind: kind, Conditions: conditions}}
 	s.prepareFilter()
 	s.prepareNarrowing()
 	return func(kept shard.Kept) shard.Judgement {
 		s.beginStep()
+		if kind == api.Search_JOBS {
+			return s.judgeJobs(kept)
+		}
 		matches := false
 		for range s.items(kept) {
 			matches = true
@@ -31,4 +38,24 @@ func (v *View) NewJudge(conditions []*api.Condition) shard.Judge {
 		}
 		return shard.Judgement{Matches: matches, Incidents: incidents, Cost: s.Cost()}
 	}
+}
+
+// judgeJobs differs from Search.jobs in that it never pauses.
+func (s *Search) judgeJobs(kept shard.Kept) shard.Judgement {
+	var jobs []shard.MatchingJob
+	for w := range kept.Waits() {
+		if w.Kind != process.JobWait || s.TooCostly() {
+			continue
+		}
+		s.Charge(costOfItem)
+		item := process.ItemOfJob(w, func(version uint64) *api.Event { return kept.Events(version, 1)[0] })
+		if s.admits(search.OfDefinition(kept.Definition()), ofOwner(kept.Instance)) && s.admitsItem(kept, item, w.Owner()) {
+			jobs = append(jobs, shard.MatchingJob{Key: w.Key, Rank: w.JobRank()})
+		}
+	}
+	if s.TooCostly() {
+		return shard.Judgement{Refusal: search.TooCostly(), Cost: s.Cost()}
+	}
+	slices.SortFunc(jobs, func(a, b shard.MatchingJob) int { return cmp.Compare(a.Rank, b.Rank) })
+	return shard.Judgement{Matches: len(jobs) > 0, Jobs: jobs, Cost: s.Cost()}
 }

@@ -54,7 +54,9 @@ func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
 			c.invalid("filter.%.40s is empty, or a part of it is: give it a value, or leave it out if it is not meant to narrow the operation", field)
 		}
 	}
-	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, f), EndedAgo: b.EndedAgo}
+	plan := &api.BatchPlan{Type: kind, EndedAgo: b.EndedAgo}
+	plan.Conditions = c.conditions(plan.Selects(), f)
+	return plan
 }
 
 // javaClient begins the User-Agent of Camunda's Java client. That client cannot leave out a list that its caller does not use,
@@ -129,10 +131,28 @@ func modifyBatch(c *call, b *batchModificationRequest) *api.Request {
 	return createBatch(plan)
 }
 
+type batchJobUpdateRequest struct {
+	Filter    jobFilter      `json:"filter" doc:"As in a search of jobs. Neither it nor any part of it may be empty or null."`
+	Changeset batchChangeset `json:"changeset"`
+}
+
+type batchChangeset struct {
+	Retries  int32       `json:"retries,omitempty"`
+	Priority *int32      `json:"priority,omitempty"`
+	Timeout  unsupported `json:"timeout"`
+}
+
+func updateJobsBatch(c *call, b *batchJobUpdateRequest) *api.Request {
+	plan := (&batchRequest{Filter: instanceFilter(b.Filter)}).plan(c, api.BatchPlan_UPDATE_JOB)
+	plan.Retries = b.Changeset.Retries
+	plan.Priority = b.Changeset.Priority
+	return createBatch(plan)
+}
+
 // BatchCreated answers the creation of a batch operation.
 type BatchCreated struct {
 	BatchOperationKey  Key    `json:"batchOperationKey"`
-	BatchOperationType string `json:"batchOperationType" doc:"CANCEL_PROCESS_INSTANCE, RESOLVE_INCIDENT, MIGRATE_PROCESS_INSTANCE, MODIFY_PROCESS_INSTANCE, SUSPEND_PROCESS_INSTANCE, RESUME_PROCESS_INSTANCE or DELETE_PROCESS_INSTANCE."`
+	BatchOperationType string `json:"batchOperationType" doc:"CANCEL_PROCESS_INSTANCE, RESOLVE_INCIDENT, MIGRATE_PROCESS_INSTANCE, MODIFY_PROCESS_INSTANCE, SUSPEND_PROCESS_INSTANCE, RESUME_PROCESS_INSTANCE, DELETE_PROCESS_INSTANCE or UPDATE_JOB."`
 }
 
 func batchCreatedOf(resp *api.Response) BatchCreated { return batchReply(resp).BatchCreated }
@@ -161,7 +181,7 @@ func previewBatch(c *call, b *batchPreviewRequest) *api.Request {
 	if plan.Type == api.BatchPlan_MIGRATE_PROCESS_INSTANCE && plan.DefinitionKey != 0 {
 		plan.Conditions = append(plan.Conditions, c.inTenantOf(plan.DefinitionKey))
 	}
-	return &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: api.Search_INSTANCES, Conditions: plan.Selection(), Limit: previewLimit}}}
+	return &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: plan.Selects(), Conditions: plan.Selection(), Limit: previewLimit}}}
 }
 
 // inTenantOf returns the condition that an instance has the tenant of a definition.
@@ -208,7 +228,7 @@ func listBatches(*call, *batchSearch) *api.Request {
 	return &api.Request{Op: &api.Request_GetBatches{GetBatches: new(api.GetBatches)}}
 }
 
-// A BatchOperation says how far one has got. It counts instances.
+// A BatchOperation says how far one has got. It counts instances, or for UPDATE_JOB jobs.
 type BatchOperation struct {
 	BatchCreated
 	State                    string          `json:"state" doc:"ACTIVE, SUSPENDED, CANCELED, COMPLETED or FAILED. It is CREATED while some shard has not logged it."`
@@ -245,7 +265,7 @@ func shownFilterOf(plan *api.BatchPlan) json.RawMessage {
 	if plan.Redacted || plan.QuotesErasedData() {
 		return nil
 	}
-	return instanceFilterOf(plan.Conditions)
+	return filterOf(plan.Selects(), plan.Conditions)
 }
 
 func batchReply(resp *api.Response) BatchOperation { return batchPageOf(resp).Items[0] }

@@ -11,9 +11,9 @@ var operatorNames = map[api.Condition_Operator]string{
 	api.Condition_ABOVE: "$gt", api.Condition_AT_LEAST: "$gte", api.Condition_BELOW: "$lt", api.Condition_AT_MOST: "$lte",
 }
 
-// instanceFilterOf turns stored conditions back into the filter of a search. It returns nil if there are none.
-func instanceFilterOf(conditions []*api.Condition) json.RawMessage {
-	members := filterMembers(conditions)
+// filterOf turns stored conditions back into the filter of a search. It returns nil if there are none.
+func filterOf(kind api.Search_Kind, conditions []*api.Condition) json.RawMessage {
+	members := filterMembers(kind, conditions)
 	if len(members) == 0 {
 		return nil
 	}
@@ -21,7 +21,7 @@ func instanceFilterOf(conditions []*api.Condition) json.RawMessage {
 	return encoded
 }
 
-func filterMembers(conditions []*api.Condition) dict {
+func filterMembers(kind api.Search_Kind, conditions []*api.Condition) dict {
 	members := dict{}
 	addTo := func(field string, item any) {
 		items, _ := members[field].([]any)
@@ -31,7 +31,7 @@ func filterMembers(conditions []*api.Condition) dict {
 		switch {
 		case c.Field == api.FieldScope: // It is no part of what the client sent.
 		case c.Field == api.FieldOr:
-			members[c.Field] = list(c.Alternatives, func(a *api.Alternative) dict { return filterMembers(a.Conditions) })
+			members[c.Field] = list(c.Alternatives, func(a *api.Alternative) dict { return filterMembers(kind, a.Conditions) })
 		case api.FiltersVariables(c.Field):
 			addTo(c.Field, dict{"name": c.Variable, "value": withComparison(nil, c, api.Text)})
 		case c.Field == api.FieldTags && c.Operator == api.Condition_IN && len(c.Operands) == 1:
@@ -40,7 +40,7 @@ func filterMembers(conditions []*api.Condition) dict {
 			addTo(c.Field, withComparison(nil, c, api.Text))
 		default:
 			earlier, _ := members[c.Field].(dict)
-			members[c.Field] = withComparison(earlier, c, api.Fields[api.Search_INSTANCES][c.Field])
+			members[c.Field] = withComparison(earlier, c, api.Fields[kind][c.Field])
 		}
 	}
 	return members

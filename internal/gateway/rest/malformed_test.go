@@ -39,7 +39,7 @@ func TestAValueThatCanBeStoredCanBeExpected(t *testing.T) {
 }
 
 func TestAnyConditionOnTagsCanBeShown(t *testing.T) {
-	shown := instanceFilterOf([]*api.Condition{{Field: api.FieldTags, Operator: api.Condition_PRESENT}})
+	shown := filterOf(api.Search_INSTANCES, []*api.Condition{{Field: api.FieldTags, Operator: api.Condition_PRESENT}})
 	require.JSONEq(t, `{"tags":[{"$exists":true}]}`, string(shown))
 }
 

@@ -32,7 +32,7 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 	for u.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
 			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.limit(time.Now())-u.count)),
-			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
+			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait, WithLease: in.WithLease,
 		})
 		if err != nil && err != errPollInDoubt {
 			return err

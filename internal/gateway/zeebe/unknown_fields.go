@@ -13,7 +13,7 @@ import (
 // harmless has the fields of Camunda's protocol that ask for nothing: operationReference, which is a label for its
 // exporters, and the type of a job's result, which follows from the job.
 var harmless = map[protoreflect.Name]protowire.Number{
-	"Key": 2, "Deletion": 2, "Start": 7, "Modification": 4, "Migration": 3, "Assignment": 4, "Retries": 3, "Lease": 3, "JobResult": 4,
+	"Key": 2, "Deletion": 2, "Start": 7, "Modification": 4, "Migration": 3, "Assignment": 4, "Retries": 3, "Lease": 3, "Priority": 3, "JobResult": 4,
 }
 
 // refuseUnknownFields refuses a request that sets a field of a newer protocol, which may ask for a guarantee that this

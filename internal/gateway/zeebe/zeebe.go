@@ -51,6 +51,7 @@ func registerTranslations(s *rpc.Server, backend api.Backend) {
 	rpc.Translate(s, zeebepb.Gateway_ThrowError_FullMethodName, backend, throwRequest, nothing)
 	rpc.Translate(s, zeebepb.Gateway_UpdateJobRetries_FullMethodName, backend, retriesRequest, nothing)
 	rpc.Translate(s, zeebepb.Gateway_UpdateJobTimeout_FullMethodName, backend, leaseRequest, nothing)
+	rpc.Translate(s, zeebepb.Gateway_UpdateJobPriority_FullMethodName, backend, priorityRequest, nothing)
 	rpc.Translate(s, zeebepb.Gateway_DeleteResource_FullMethodName, backend, deleteRequest, deleteReply)
 	rpc.Translate(s, zeebepb.Gateway_EvaluateDecision_FullMethodName, backend, decisionRequest, decisionReply)
 }

@@ -1,4 +1,4 @@
-// What Camunda 8's gRPC clients send and expect, as of their release 8.9.
+// What Camunda 8's gRPC clients send and expect, as of their release 8.9, and for jobs 8.10.
 //
 // Only the package, the service's and methods' names, and the fields' numbers and
 // wire types have to agree with those clients. So messages that look alike on the
@@ -2814,6 +2814,7 @@ type Poll struct {
 	Tenants        []string               `protobuf:"bytes,7,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The clients have an enumeration here, whose second value asks for all the tenants of the token.
 	AllTenants    bool `protobuf:"varint,8,opt,name=all_tenants,json=allTenants,proto3" json:"all_tenants,omitempty"`
+	WithLease     bool `protobuf:"varint,9,opt,name=with_lease,json=withLease,proto3" json:"with_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,6 +2905,13 @@ func (x *Poll) GetAllTenants() bool {
 	return false
 }
 
+func (x *Poll) GetWithLease() bool {
+	if x != nil {
+		return x.WithLease
+	}
+	return false
+}
+
 type Subscription struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Type           string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -2913,6 +2921,7 @@ type Subscription struct {
 	Tenants        []string               `protobuf:"bytes,6,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// As in Poll.
 	AllTenants    bool `protobuf:"varint,7,opt,name=all_tenants,json=allTenants,proto3" json:"all_tenants,omitempty"`
+	WithLease     bool `protobuf:"varint,8,opt,name=with_lease,json=withLease,proto3" json:"with_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2989,6 +2998,13 @@ func (x *Subscription) GetAllTenants() bool {
 	return false
 }
 
+func (x *Subscription) GetWithLease() bool {
+	if x != nil {
+		return x.WithLease
+	}
+	return false
+}
+
 type Jobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -3053,6 +3069,9 @@ type Job struct {
 	Kind               Job_Kind               `protobuf:"varint,16,opt,name=kind,proto3,enum=gateway_protocol.Job_Kind" json:"kind,omitempty"`
 	ListenerEvent      Job_ListenerEvent      `protobuf:"varint,17,opt,name=listener_event,json=listenerEvent,proto3,enum=gateway_protocol.Job_ListenerEvent" json:"listener_event,omitempty"`
 	Tags               []string               `protobuf:"bytes,18,rep,name=tags,proto3" json:"tags,omitempty"`
+	Priority           int32                  `protobuf:"varint,19,opt,name=priority,proto3" json:"priority,omitempty"`
+	BusinessId         string                 `protobuf:"bytes,20,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	LeaseToken         string                 `protobuf:"bytes,21,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3213,6 +3232,27 @@ func (x *Job) GetTags() []string {
 	return nil
 }
 
+func (x *Job) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Job) GetBusinessId() string {
+	if x != nil {
+		return x.BusinessId
+	}
+	return ""
+}
+
+func (x *Job) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
 type TaskProperties struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Action            *string                `protobuf:"bytes,1,opt,name=action,proto3,oneof" json:"action,omitempty"`
@@ -3327,6 +3367,7 @@ type Completion struct {
 	Variables []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
 	// The verdict of a task listener or an ad-hoc subprocess.
 	Result        *JobResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	LeaseToken    string     `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3380,6 +3421,13 @@ func (x *Completion) GetResult() *JobResult {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Completion) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
 }
 
 type JobResult struct {
@@ -3653,6 +3701,7 @@ type Failure struct {
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	BackOff       int64                  `protobuf:"varint,4,opt,name=back_off,json=backOff,proto3" json:"back_off,omitempty"`
 	Variables     []byte                 `protobuf:"bytes,5,opt,name=variables,proto3" json:"variables,omitempty"`
+	LeaseToken    string                 `protobuf:"bytes,6,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3722,12 +3771,20 @@ func (x *Failure) GetVariables() []byte {
 	return nil
 }
 
+func (x *Failure) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
 type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	Variables     []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	LeaseToken    string                 `protobuf:"bytes,5,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3790,10 +3847,18 @@ func (x *Error) GetVariables() []byte {
 	return nil
 }
 
+func (x *Error) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
 type Retries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	Retries       int32                  `protobuf:"varint,2,opt,name=retries,proto3" json:"retries,omitempty"`
+	LeaseToken    string                 `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3842,17 +3907,85 @@ func (x *Retries) GetRetries() int32 {
 	return 0
 }
 
+func (x *Retries) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
+type Priority struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Priority      *int32                 `protobuf:"varint,2,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	LeaseToken    string                 `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Priority) Reset() {
+	*x = Priority{}
+	mi := &file_zeebe_gateway_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Priority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Priority) ProtoMessage() {}
+
+func (x *Priority) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Priority.ProtoReflect.Descriptor instead.
+func (*Priority) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Priority) GetJobKey() uint64 {
+	if x != nil {
+		return x.JobKey
+	}
+	return 0
+}
+
+func (x *Priority) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *Priority) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
 	Timeout       int64                  `protobuf:"varint,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	LeaseToken    string                 `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_zeebe_gateway_proto_msgTypes[52]
+	mi := &file_zeebe_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +3997,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[52]
+	mi := &file_zeebe_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +4010,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{52}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Lease) GetJobKey() uint64 {
@@ -3894,6 +4027,13 @@ func (x *Lease) GetTimeout() int64 {
 	return 0
 }
 
+func (x *Lease) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
 type Consequences_Instance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DefinitionKey uint64                 `protobuf:"varint,1,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
@@ -3904,7 +4044,7 @@ type Consequences_Instance struct {
 
 func (x *Consequences_Instance) Reset() {
 	*x = Consequences_Instance{}
-	mi := &file_zeebe_gateway_proto_msgTypes[53]
+	mi := &file_zeebe_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4056,7 @@ func (x *Consequences_Instance) String() string {
 func (*Consequences_Instance) ProtoMessage() {}
 
 func (x *Consequences_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[53]
+	mi := &file_zeebe_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4306,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\x04R\x03key\"3\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xf4\x01\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x93\x02\n" +
 	"\x04Poll\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
@@ -4176,7 +4316,9 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x0frequest_timeout\x18\x06 \x01(\x03R\x0erequestTimeout\x12\x18\n" +
 	"\atenants\x18\a \x03(\tR\atenants\x12\x1f\n" +
 	"\vall_tenants\x18\b \x01(\bR\n" +
-	"allTenants\"\xb8\x01\n" +
+	"allTenants\x12\x1d\n" +
+	"\n" +
+	"with_lease\x18\t \x01(\bR\twithLease\"\xd7\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
@@ -4184,9 +4326,11 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x0ffetch_variables\x18\x05 \x03(\tR\x0efetchVariables\x12\x18\n" +
 	"\atenants\x18\x06 \x03(\tR\atenants\x12\x1f\n" +
 	"\vall_tenants\x18\a \x01(\bR\n" +
-	"allTenants\"1\n" +
+	"allTenants\x12\x1d\n" +
+	"\n" +
+	"with_lease\x18\b \x01(\bR\twithLease\"1\n" +
 	"\x04Jobs\x12)\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xcf\x06\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xad\a\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -4208,7 +4352,12 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\tuser_task\x18\x0f \x01(\v2 .gateway_protocol.TaskPropertiesR\buserTask\x12.\n" +
 	"\x04kind\x18\x10 \x01(\x0e2\x1a.gateway_protocol.Job.KindR\x04kind\x12J\n" +
 	"\x0elistener_event\x18\x11 \x01(\x0e2#.gateway_protocol.Job.ListenerEventR\rlistenerEvent\x12\x12\n" +
-	"\x04tags\x18\x12 \x03(\tR\x04tags\"w\n" +
+	"\x04tags\x18\x12 \x03(\tR\x04tags\x12\x1a\n" +
+	"\bpriority\x18\x13 \x01(\x05R\bpriority\x12\x1f\n" +
+	"\vbusiness_id\x18\x14 \x01(\tR\n" +
+	"businessId\x12\x1f\n" +
+	"\vlease_token\x18\x15 \x01(\tR\n" +
+	"leaseToken\"w\n" +
 	"\rListenerEvent\x12\r\n" +
 	"\tASSIGNING\x10\x00\x12\r\n" +
 	"\tCANCELING\x10\x01\x12\x0e\n" +
@@ -4240,12 +4389,14 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\t_due_dateB\x11\n" +
 	"\x0f_follow_up_dateB\v\n" +
 	"\t_priorityB\x06\n" +
-	"\x04_key\"x\n" +
+	"\x04_key\"\x99\x01\n" +
 	"\n" +
 	"Completion\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x123\n" +
-	"\x06result\x18\x03 \x01(\v2\x1b.gateway_protocol.JobResultR\x06result\"\x91\x02\n" +
+	"\x06result\x18\x03 \x01(\v2\x1b.gateway_protocol.JobResultR\x06result\x12\x1f\n" +
+	"\vlease_token\x18\x04 \x01(\tR\n" +
+	"leaseToken\"\x91\x02\n" +
 	"\tJobResult\x12\x16\n" +
 	"\x06denied\x18\x01 \x01(\bR\x06denied\x12?\n" +
 	"\vcorrections\x18\x02 \x01(\v2\x1d.gateway_protocol.CorrectionsR\vcorrections\x12#\n" +
@@ -4269,24 +4420,38 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x11ElementToActivate\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x01 \x01(\tR\telementId\x12\x1c\n" +
-	"\tvariables\x18\x02 \x01(\fR\tvariables\"\x8f\x01\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"\xb0\x01\n" +
 	"\aFailure\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
 	"\aretries\x18\x02 \x01(\x05R\aretries\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x19\n" +
 	"\bback_off\x18\x04 \x01(\x03R\abackOff\x12\x1c\n" +
-	"\tvariables\x18\x05 \x01(\fR\tvariables\"l\n" +
+	"\tvariables\x18\x05 \x01(\fR\tvariables\x12\x1f\n" +
+	"\vlease_token\x18\x06 \x01(\tR\n" +
+	"leaseToken\"\x8d\x01\n" +
 	"\x05Error\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\"<\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x1f\n" +
+	"\vlease_token\x18\x05 \x01(\tR\n" +
+	"leaseToken\"]\n" +
 	"\aRetries\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
-	"\aretries\x18\x02 \x01(\x05R\aretries\":\n" +
+	"\aretries\x18\x02 \x01(\x05R\aretries\x12\x1f\n" +
+	"\vlease_token\x18\x04 \x01(\tR\n" +
+	"leaseToken\"r\n" +
+	"\bPriority\x12\x17\n" +
+	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x1f\n" +
+	"\bpriority\x18\x02 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12\x1f\n" +
+	"\vlease_token\x18\x04 \x01(\tR\n" +
+	"leaseTokenB\v\n" +
+	"\t_priority\"[\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
-	"\atimeout\x18\x02 \x01(\x03R\atimeout2\xf6\f\n" +
+	"\atimeout\x18\x02 \x01(\x03R\atimeout\x12\x1f\n" +
+	"\vlease_token\x18\x04 \x01(\tR\n" +
+	"leaseToken2\xc2\r\n" +
 	"\aGateway\x12@\n" +
 	"\bTopology\x12\x19.gateway_protocol.Nothing\x1a\x19.gateway_protocol.Cluster\x12K\n" +
 	"\x0eDeployResource\x12\x1b.gateway_protocol.Resources\x1a\x1c.gateway_protocol.Deployment\x12Q\n" +
@@ -4310,7 +4475,8 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\n" +
 	"ThrowError\x12\x17.gateway_protocol.Error\x1a\x19.gateway_protocol.Nothing\x12H\n" +
 	"\x10UpdateJobRetries\x12\x19.gateway_protocol.Retries\x1a\x19.gateway_protocol.Nothing\x12F\n" +
-	"\x10UpdateJobTimeout\x12\x17.gateway_protocol.Lease\x1a\x19.gateway_protocol.NothingB:Z8github.com/millrace-io/millrace/internal/gateway/zeebepbb\x06proto3"
+	"\x10UpdateJobTimeout\x12\x17.gateway_protocol.Lease\x1a\x19.gateway_protocol.Nothing\x12J\n" +
+	"\x11UpdateJobPriority\x12\x1a.gateway_protocol.Priority\x1a\x19.gateway_protocol.NothingB:Z8github.com/millrace-io/millrace/internal/gateway/zeebepbb\x06proto3"
 
 var (
 	file_zeebe_gateway_proto_rawDescOnce sync.Once
@@ -4325,7 +4491,7 @@ func file_zeebe_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_zeebe_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_zeebe_gateway_proto_goTypes = []any{
 	(Partition_Role)(0),           // 0: gateway_protocol.Partition.Role
 	(Partition_Health)(0),         // 1: gateway_protocol.Partition.Health
@@ -4383,8 +4549,9 @@ var file_zeebe_gateway_proto_goTypes = []any{
 	(*Failure)(nil),               // 53: gateway_protocol.Failure
 	(*Error)(nil),                 // 54: gateway_protocol.Error
 	(*Retries)(nil),               // 55: gateway_protocol.Retries
-	(*Lease)(nil),                 // 56: gateway_protocol.Lease
-	(*Consequences_Instance)(nil), // 57: gateway_protocol.Consequences.Instance
+	(*Priority)(nil),              // 56: gateway_protocol.Priority
+	(*Lease)(nil),                 // 57: gateway_protocol.Lease
+	(*Consequences_Instance)(nil), // 58: gateway_protocol.Consequences.Instance
 }
 var file_zeebe_gateway_proto_depIdxs = []int32{
 	7,  // 0: gateway_protocol.Cluster.brokers:type_name -> gateway_protocol.Broker
@@ -4411,7 +4578,7 @@ var file_zeebe_gateway_proto_depIdxs = []int32{
 	32, // 21: gateway_protocol.Activation.variables:type_name -> gateway_protocol.ScopedVariables
 	35, // 22: gateway_protocol.Migration.plan:type_name -> gateway_protocol.Plan
 	36, // 23: gateway_protocol.Plan.mappings:type_name -> gateway_protocol.Mapping
-	57, // 24: gateway_protocol.Consequences.instances:type_name -> gateway_protocol.Consequences.Instance
+	58, // 24: gateway_protocol.Consequences.instances:type_name -> gateway_protocol.Consequences.Instance
 	46, // 25: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
 	47, // 26: gateway_protocol.Job.user_task:type_name -> gateway_protocol.TaskProperties
 	3,  // 27: gateway_protocol.Job.kind:type_name -> gateway_protocol.Job.Kind
@@ -4442,31 +4609,33 @@ var file_zeebe_gateway_proto_depIdxs = []int32{
 	53, // 52: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
 	54, // 53: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
 	55, // 54: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
-	56, // 55: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
-	6,  // 56: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
-	11, // 57: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
-	12, // 58: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
-	18, // 59: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
-	20, // 60: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
-	27, // 61: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
-	29, // 62: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
-	4,  // 63: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 64: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 65: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
-	5,  // 66: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
-	4,  // 67: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
-	42, // 68: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
-	42, // 69: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
-	41, // 70: gateway_protocol.Gateway.EvaluateConditional:output_type -> gateway_protocol.Consequences
-	45, // 71: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
-	46, // 72: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
-	4,  // 73: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
-	4,  // 74: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
-	4,  // 75: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
-	4,  // 76: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
-	4,  // 77: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
-	56, // [56:78] is the sub-list for method output_type
-	34, // [34:56] is the sub-list for method input_type
+	57, // 55: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
+	56, // 56: gateway_protocol.Gateway.UpdateJobPriority:input_type -> gateway_protocol.Priority
+	6,  // 57: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
+	11, // 58: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
+	12, // 59: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
+	18, // 60: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
+	20, // 61: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
+	27, // 62: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
+	29, // 63: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
+	4,  // 64: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 65: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 66: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
+	5,  // 67: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
+	4,  // 68: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
+	42, // 69: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
+	42, // 70: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
+	41, // 71: gateway_protocol.Gateway.EvaluateConditional:output_type -> gateway_protocol.Consequences
+	45, // 72: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
+	46, // 73: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
+	4,  // 74: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
+	4,  // 75: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
+	4,  // 76: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
+	4,  // 77: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
+	4,  // 78: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
+	4,  // 79: gateway_protocol.Gateway.UpdateJobPriority:output_type -> gateway_protocol.Nothing
+	57, // [57:80] is the sub-list for method output_type
+	34, // [34:57] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name
@@ -4479,13 +4648,14 @@ func file_zeebe_gateway_proto_init() {
 	}
 	file_zeebe_gateway_proto_msgTypes[43].OneofWrappers = []any{}
 	file_zeebe_gateway_proto_msgTypes[46].OneofWrappers = []any{}
+	file_zeebe_gateway_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zeebe_gateway_proto_rawDesc), len(file_zeebe_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

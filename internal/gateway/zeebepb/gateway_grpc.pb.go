@@ -1,4 +1,4 @@
-// What Camunda 8's gRPC clients send and expect, as of their release 8.9.
+// What Camunda 8's gRPC clients send and expect, as of their release 8.9, and for jobs 8.10.
 //
 // Only the package, the service's and methods' names, and the fields' numbers and
 // wire types have to agree with those clients. So messages that look alike on the
@@ -48,6 +48,7 @@ const (
 	Gateway_ThrowError_FullMethodName                      = "/gateway_protocol.Gateway/ThrowError"
 	Gateway_UpdateJobRetries_FullMethodName                = "/gateway_protocol.Gateway/UpdateJobRetries"
 	Gateway_UpdateJobTimeout_FullMethodName                = "/gateway_protocol.Gateway/UpdateJobTimeout"
+	Gateway_UpdateJobPriority_FullMethodName               = "/gateway_protocol.Gateway/UpdateJobPriority"
 )
 
 // GatewayClient is the client API for Gateway service.
@@ -77,6 +78,7 @@ type GatewayClient interface {
 	ThrowError(ctx context.Context, in *Error, opts ...grpc.CallOption) (*Nothing, error)
 	UpdateJobRetries(ctx context.Context, in *Retries, opts ...grpc.CallOption) (*Nothing, error)
 	UpdateJobTimeout(ctx context.Context, in *Lease, opts ...grpc.CallOption) (*Nothing, error)
+	UpdateJobPriority(ctx context.Context, in *Priority, opts ...grpc.CallOption) (*Nothing, error)
 }
 
 type gatewayClient struct {
@@ -325,6 +327,16 @@ func (c *gatewayClient) UpdateJobTimeout(ctx context.Context, in *Lease, opts ..
 	return out, nil
 }
 
+func (c *gatewayClient) UpdateJobPriority(ctx context.Context, in *Priority, opts ...grpc.CallOption) (*Nothing, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Nothing)
+	err := c.cc.Invoke(ctx, Gateway_UpdateJobPriority_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GatewayServer is the server API for Gateway service.
 // All implementations must embed UnimplementedGatewayServer
 // for forward compatibility.
@@ -352,6 +364,7 @@ type GatewayServer interface {
 	ThrowError(context.Context, *Error) (*Nothing, error)
 	UpdateJobRetries(context.Context, *Retries) (*Nothing, error)
 	UpdateJobTimeout(context.Context, *Lease) (*Nothing, error)
+	UpdateJobPriority(context.Context, *Priority) (*Nothing, error)
 	mustEmbedUnimplementedGatewayServer()
 }
 
@@ -427,6 +440,9 @@ func (UnimplementedGatewayServer) UpdateJobRetries(context.Context, *Retries) (*
 }
 func (UnimplementedGatewayServer) UpdateJobTimeout(context.Context, *Lease) (*Nothing, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateJobTimeout not implemented")
+}
+func (UnimplementedGatewayServer) UpdateJobPriority(context.Context, *Priority) (*Nothing, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateJobPriority not implemented")
 }
 func (UnimplementedGatewayServer) mustEmbedUnimplementedGatewayServer() {}
 func (UnimplementedGatewayServer) testEmbeddedByValue()                 {}
@@ -831,6 +847,24 @@ func _Gateway_UpdateJobTimeout_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Gateway_UpdateJobPriority_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Priority)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).UpdateJobPriority(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_UpdateJobPriority_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).UpdateJobPriority(ctx, req.(*Priority))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Gateway_ServiceDesc is the grpc.ServiceDesc for Gateway service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -917,6 +951,10 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateJobTimeout",
 			Handler:    _Gateway_UpdateJobTimeout_Handler,
+		},
+		{
+			MethodName: "UpdateJobPriority",
+			Handler:    _Gateway_UpdateJobPriority_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -5,7 +5,15 @@ import (
 	"slices"
 )
 
-// Selection returns the conditions that an instance must meet for the plan to apply to it. These are
+// Selects returns the kind of search that the plan's conditions belong to.
+func (p *BatchPlan) Selects() Search_Kind {
+	if p.Type == BatchPlan_UPDATE_JOB {
+		return Search_JOBS
+	}
+	return Search_INSTANCES
+}
+
+// Selection returns the conditions that an instance or a job must meet for the plan to apply to it. These are
 // the client's, and those without which the operation would make no sense.
 func (p *BatchPlan) Selection() []*Condition {
 	all := slices.Clone(p.Conditions)
@@ -14,6 +22,8 @@ func (p *BatchPlan) Selection() []*Condition {
 	}
 	state := func(s State) *Operand { return &Operand{Text: s.String()} }
 	switch {
+	case p.Type == BatchPlan_UPDATE_JOB:
+		require(FieldState, Condition_IN, &Operand{Text: States[Search_JOBS].Current[0]})
 	case p.Type == BatchPlan_DELETE_PROCESS_INSTANCE:
 		require(FieldState, Condition_IN, state(State_COMPLETED), state(State_TERMINATED))
 	case p.Type == BatchPlan_SUSPEND_PROCESS_INSTANCE && len(p.HoldBefore) == 0:

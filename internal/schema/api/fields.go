@@ -144,7 +144,7 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	Search_JOBS: ofInstance(map[string]Datatype{
 		FieldJobKey: Key, FieldType: Text, FieldRetries: Number, FieldElementID: Text, FieldElementInstanceKey: Key, FieldState: Text,
 		FieldKind: Text, FieldListenerEvent: Text, FieldErrorCode: Text, FieldErrorMessage: Text, FieldHasFailed: Truth, FieldIsDenied: Truth,
-		FieldDeniedReason: Text, FieldCreationTime: Time, FieldLastUpdateTime: Time, FieldEndTime: Time,
+		FieldDeniedReason: Text, FieldPriority: Number, FieldCreationTime: Time, FieldLastUpdateTime: Time, FieldEndTime: Time,
 	}),
 	Search_MESSAGE_SUBSCRIPTIONS: ofInstance(map[string]Datatype{
 		FieldMessageName: Text, FieldCorrelationKey: Text, FieldElementID: Text, FieldSubscriptionState: Text,

@@ -43,7 +43,7 @@ import (
 // Both successors of a split keep the part, and go on from its cursor with their own instances.
 type Operations struct {
 	*state.State
-	NewJudge  func([]*api.Condition) Judge
+	NewJudge  func(api.Search_Kind, []*api.Condition) Judge
 	Instances *instances.Table
 	Requests  *requests.Handler
 	Eraser    *erasure.Eraser

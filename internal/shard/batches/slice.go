@@ -38,6 +38,8 @@ type Judgement struct {
 	Matches bool
 	// Incidents has the sorted versions of the elements whose incidents meet the filter, if that has conditions on incidents.
 	Incidents []uint64
+	// Jobs has the open jobs that meet a filter of jobs, by rank.
+	Jobs []MatchingJob
 	// Refusal is set if the filter was too costly to try.
 	Refusal *api.Response
 	Cost    time.Duration
@@ -172,6 +174,9 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 	case api.BatchPlan_RESOLVE_INCIDENT:
 		turn.Incidents = cmp.Or(turn.Incidents, &record.IncidentCursor{Instance: i.Key, Through: i.Version})
 		return r.resolveIncidents(i, turn)
+	case api.BatchPlan_UPDATE_JOB:
+		turn.Incidents = cmp.Or(turn.Incidents, &record.IncidentCursor{Instance: i.Key, Through: i.Version})
+		return r.updateJobs(i, turn)
 	case api.BatchPlan_DELETE_PROCESS_INSTANCE:
 		if i.State == api.State_ACTIVE {
 			panic(fmt.Sprintf("shard: batch operation %d would erase instance %d, which is active at version %d", r.part.Batch.Key, i.Key, i.Version))
@@ -234,7 +239,7 @@ func (r *sliceRun) bringForward(i *instances.Instance, member, by uint64) {
 
 func (r *sliceRun) judgeAgain(i *instances.Instance) Judgement {
 	if r.judge == nil {
-		r.judge = r.NewJudge(r.plan.Selection())
+		r.judge = r.NewJudge(r.plan.Selects(), r.plan.Selection())
 	}
 	judgement := r.judge(r.Instances.ForReading(i))
 	r.Meter.ChargeWork(int(judgement.Cost / timePerWork))
@@ -335,7 +340,7 @@ func (r *sliceRun) incidentsMeant(cursor *record.IncidentCursor) (meant []openIn
 		return open, nil
 	}
 	i := r.Instances.Get(cursor.Instance)
-	judgement := r.NewJudge(conditions)(r.Instances.ForReading(i))
+	judgement := r.NewJudge(api.Search_INSTANCES, conditions)(r.Instances.ForReading(i))
 	r.Meter.ChargeWork(int(judgement.Cost / timePerWork))
 	return slices.DeleteFunc(open, func(incident openIncident) bool {
 		_, meets := slices.BinarySearch(judgement.Incidents, incident.element)
