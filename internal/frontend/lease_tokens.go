@@ -16,7 +16,7 @@ func (f *Frontend) StoreActivation(a dispatch.Activation, deadline time.Duration
 	}
 	update := &api.UpdateJob{JobKey: a.Job.Key, LeaseToken: a.Job.LeaseToken, NextLeaseToken: &token}
 	if a.Counted {
-		update.StoredLease = &api.StoredLease{FormerEnd: a.Job.StoredLeaseEnd, End: a.Job.Deadline}
+		update.StoredLease = &api.StoredLease{FormerEnd: a.Job.StoredLeaseEnd, End: a.Job.Deadline, NotAfter: a.NotAfter}
 	}
 	f.write(&api.Request{RequestId: id, Op: &api.Request_UpdateJob{UpdateJob: update}}, false, deadline, func(response *api.Response) {
 		stored := response.Code == api.Code_OK

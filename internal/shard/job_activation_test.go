@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 func storeActivation(job uint64, former, next string) *api.Request {
@@ -47,4 +48,35 @@ func TestARunDoesNotHoldUpAnActivation(t *testing.T) {
 	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("none", "", complete(job, nil))).Code)
 	require.True(t, c.acknowledged("result", completeWithToken(job, "a")))
 	require.Equal(t, 1, c.countEvents(key, "INSTANCE_COMPLETED"))
+}
+
+func TestOnlyAJobThatAWorkerIsBusyWithHasAStoredLease(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\nrecall: boundaryEvent; on work; message recall k2\nstart -> work")
+	key := c.must("r", "k1", start("p", "", nil))
+	job := c.jobsOf(key)[0]
+	owner := c.owner(keys.Slot(key))
+	now := owner.Now()
+	leases := func() (count int) {
+		owner.StoredLeases(now, func(JobChange) { count++ })
+		return count
+	}
+	activate := func(id, former, next string, lease *api.StoredLease) api.Code {
+		req := storeActivation(job, former, next)
+		req.GetUpdateJob().StoredLease = lease
+		return c.submit(c.command(id, "", req)).Code
+	}
+	end := now + 60_000
+	require.Equal(t, api.Code_INVALID_STATE, activate("late", "", "a", &api.StoredLease{End: end, NotAfter: now - 5000}))
+	require.Zero(t, leases())
+	require.Equal(t, api.Code_OK, activate("first", "", "a", &api.StoredLease{End: end, NotAfter: now + 5000}))
+	require.False(t, c.acknowledged("stale", completeWithToken(job, "z")))
+	require.Equal(t, 1, leases(), "a result that will be refused has ended the lease")
+	require.False(t, c.acknowledged("result", completeWithToken(job, "a")))
+	require.Zero(t, leases())
+	require.Equal(t, api.Code_INVALID_STATE, activate("second", "a", "b", &api.StoredLease{FormerEnd: end, End: end + 1}))
+	require.Zero(t, leases())
+	c.settle()
+	require.True(t, c.acknowledged("result", completeWithToken(job, "a")))
+	c.mustLeaveNothing()
 }

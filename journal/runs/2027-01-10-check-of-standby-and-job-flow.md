@@ -11,7 +11,7 @@ commands, and are not in the repository. Other tests shared the four cores.
 |---|---|---|
 | The write that fences a job or stores its lease waited in its call tree's queue, so polls waited for such jobs and got no others. | Six nodes, two of them paused, and jobs with a message boundary event. Polls with `withLease` got 0 of 20 jobs of healthy instances, in both of two runs. Plain polls got 20 of 20. | Mended: the write is taken at once, as a suspension is. The same script then got 20 of 20. |
 | After such an outage those writes leased their jobs to nobody, which used up `maxActive` for a whole lease. | 73 of 83 jobs were still waiting 20 s later, in one of four runs. It needs the limit's owner to be up, which is so in half of the runs. | Mended by the same rule. It showed in none of ten runs, of which at least two had the owner up. The simulation has a test. |
-| A job counts against `maxActive` while its result is queued. | In those two runs, 7 and 11 jobs were handed out, and then none until the outage ended. | Known issue `queued-results-use-max-active`. With fewer such jobs than the limit, its test passes. |
+| A job counts against `maxActive` while its result is queued. | In those two runs, 7 and 11 jobs were handed out, and then none until the outage ended. | Mended later: a stored lease ends when its result is queued. |
 | A cluster that had been restored ignored `--standby-of`. | It handed out jobs, and `millrace promote --accept-data-loss` succeeded without a claim. The primary ran on, and 20 later starts were missing. | Mended: the catalog says whether a restore was a promotion. |
 | A standby of six nodes was promoted from a point with one damaged file. | It made its claim, and did not serve in the 8 s that were allowed. | Known issue `promotion-misses-damage`. The founder should hear every node's trouble before it claims. |
 
@@ -30,6 +30,6 @@ The first drafts of `TestARunDoesNotHoldUpAnActivation` failed by their own faul
 
 ## Leads left
 
-- An activation's write that is late in the log, and not in a queue, can still lease its job to nobody. It could lapse after its poll has given up.
+- An activation's write that is late in the log, and not in a queue, can still lease its job to nobody. It could lapse after its poll has given up. (It does now.)
 - If the founder's disk is lost after its claim, no standby can be promoted any more, and the refusal does not name `--restore`. That is from reading the code.
 - Not tried: partitions, S3, storage that ignores conditions, job streams and Zeebe's gRPC under limits, and the order of fairness keys under faults.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -16,6 +17,8 @@ type Activation struct {
 	Job *api.Job
 	// Fenced asks for a lease token. Counted asks for the lease itself to be stored, because the type has maxActive.
 	Fenced, Counted bool
+	// NotAfter is when the lease may be stored at the latest, in the cluster's time.
+	NotAfter int64
 }
 
 // fenced wraps the callback of a fetch, which then sees only jobs whose activations have been stored, if they have to be.
@@ -30,12 +33,15 @@ func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply,
 		}
 		var undelivered []uint64
 		pending := 0
+		timeout := max(fetchTimeout, d.timeouts[shard])
 		for _, job := range found.Jobs {
 			if !needsWrite(job) {
 				continue
 			}
 			pending++
-			d.StoreActivation(Activation{job, w.p.ask.WithLease, counted}, d.Runtime.Now()+max(fetchTimeout, d.timeouts[shard]), func(token string, stored bool) {
+			// A job that is given back stays leased for a second. A write after that would lease it anew, and to nobody.
+			notAfter := job.Deadline - w.p.ask.Timeout + (timeout + time.Second).Milliseconds()
+			d.StoreActivation(Activation{job, w.p.ask.WithLease, counted, notAfter}, d.Runtime.Now()+timeout, func(token string, stored bool) {
 				job.LeaseToken = token
 				if !stored {
 					undelivered = append(undelivered, job.Key)

@@ -101,14 +101,16 @@ func queuedResultKey(inst *process.Instance, job uint64) rows.Key {
 	return rows.Aux(inst.Key, rows.AuxJobResult).Number(job)
 }
 
-// Reserve withholds a job because its result is queued, unless it has an earlier one.
-func (jq *Queues) Reserve(inst *process.Instance, job uint64, requestID string) {
-	if !inst.AcceptsResult(job) || jq.Rows.Get(queuedResultKey(inst, job)) != nil {
+// Reserve withholds a job because its result is queued, unless it has an earlier one, or the result is from a worker that is fenced off.
+func (jq *Queues) Reserve(inst *process.Instance, job uint64, requestID, leaseToken string) {
+	w := inst.JobWait(job)
+	if !inst.AcceptsResult(job) || jq.Rows.Get(queuedResultKey(inst, job)) != nil || w != nil && w.JobTerms().LeaseToken != leaseToken {
 		return
 	}
 	jq.Rows.Insert(queuedResultKey(inst, job), []byte(requestID))
-	if w := inst.JobWait(job); w != nil {
+	if w != nil {
 		jq.Withhold(w)
+		jq.endStoredLease(w)
 	}
 }
 
@@ -135,6 +137,9 @@ func (jq *Queues) Update(inst *process.Instance, causal process.Cause, op *api.U
 	w := inst.JobWait(op.JobKey)
 	if w == nil {
 		return jq.Runner.UpdateJob(inst, causal, op)
+	}
+	if refusal := jq.refusalOfLease(inst, op); refusal != nil {
+		return nil, refusal
 	}
 	before := positionOf(w)
 	step, refusal := jq.Runner.UpdateJob(inst, causal, op)

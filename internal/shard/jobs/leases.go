@@ -8,7 +8,7 @@ import (
 )
 
 // A limit on the jobs that workers hold would be exceeded whenever a crash or a split lost leases. So the leases of such a
-// type are stored before the workers get the jobs, and each leader begins with them. A row stays until its job's wait closes.
+// type are stored before the workers get the jobs, and each leader begins with them. A row stays until its job has a result.
 
 func leaseKey(w *process.Wait) rows.Key { return rows.In(rows.TableLease).Text(w.Name).Number(w.Key) }
 
@@ -19,6 +19,26 @@ func (jq *Queues) dropLease(w *process.Wait) bool {
 		jq.Rows.Delete(leaseKey(w))
 	}
 	return stored
+}
+
+// endStoredLease is for a job whose result is queued. Its worker is done, and the result may wait for long, as for a
+// shard that is down. So a few such jobs would otherwise hold back all others of their type.
+func (jq *Queues) endStoredLease(w *process.Wait) {
+	if jq.dropLease(w) {
+		jq.Effects.Jobs = append(jq.Effects.Jobs, state.JobChange{Type: w.Name, Position: positionOf(w)})
+	}
+}
+
+// refusalOfLease refuses to store a lease that would count against the limit although no worker has anything to do for it.
+func (jq *Queues) refusalOfLease(inst *process.Instance, op *api.UpdateJob) *process.Refusal {
+	switch lease := op.StoredLease; {
+	case lease == nil:
+	case lease.NotAfter != 0 && jq.Meta.Passed > lease.NotAfter:
+		return &process.Refusal{Code: api.Code_INVALID_STATE, Detail: "the activation has come too late"}
+	case jq.Rows.Get(queuedResultKey(inst, op.JobKey)) != nil:
+		return &process.Refusal{Code: api.Code_INVALID_STATE, Detail: "the job has a result already"}
+	}
+	return nil
 }
 
 // storeLease brings a job's row up to date after an update.

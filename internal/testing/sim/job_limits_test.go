@@ -10,7 +10,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -238,6 +237,5 @@ func TestMaxActiveThroughTheOutageOfACorrelationKeysShard(t *testing.T) {
 		w.must(handedOut["carrier"] == 7 && handedOut["recallable"] == 4, "after the outage workers have had %v", handedOut)
 		stop()
 	})
-	const symptom = "other instances' jobs have waited"
-	knownissue.Expect(t, "queued-results-use-max-active", symptom, func(t testing.TB) { require.Equal(t, 5, during, symptom) })
+	require.Equal(t, 5, during, "other instances' jobs have waited")
 }
