@@ -61,4 +61,4 @@ refused in turn. The time is the cost that the fair queues count, and not that o
 - Without a rate as well, all the starts of half a second can come on top of a quota of bytes.
 - The change feed and reads of one instance are not charged as search time.
 - Once a cluster has a second tenant or a quota, each start of any tenant has its header read once more and a counter raised. That was not measured.
-- The console does not show quotas.
+- The console shows a quota, but neither sets one nor shows its use.

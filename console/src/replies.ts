@@ -26,6 +26,19 @@ export interface JobQueue {
   held?: number;
 }
 
+export interface JobLimit {
+  type: string;
+  perSecond?: number;
+  maxActive?: number;
+}
+
+export interface Quota {
+  tenantId: string;
+  startsPerSecond?: number;
+  storedBytes?: number;
+  searchMillisPerSecond?: number;
+}
+
 export interface Node {
   id: number;
   address: string;
@@ -244,7 +257,7 @@ export interface BatchPreview extends Gathered {
 
 export interface BatchOperation extends Gathered {
   batchOperationKey: Key;
-  batchOperationType: BatchType;
+  batchOperationType: BatchType | "UPDATE_JOB";
   state: "CREATED" | "ACTIVE" | "SUSPENDED" | "CANCELED" | "COMPLETED" | "FAILED";
   startDate: Time;
   endDate?: Time;

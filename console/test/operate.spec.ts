@@ -83,3 +83,25 @@ test("five thousand incidents are seen as one cause, and retried with two clicks
   await page.goto(`/#/instances/${convoy}`);
   await expect(heading(page)).toContainText("Completed");
 });
+
+test("the queues page sets a limit, changes priorities and shows the quota", async ({ page, programs, request }) => {
+  await Promise.all(Array.from({ length: 3 }, (_, n) => programs.start("shipment", `limited-${n}`, order)));
+  await page.goto("/#/queues");
+  await submit(page, "Set a limit", { "Job type": "carrier/book", "Per second": "50" }, "Save the limit");
+  await expect(rows(page, "Limits").locator("td")).toHaveText(["carrier/book", "50", "–", /Change/]);
+  await submit(page, "Change", { "Held at once": "8" }, "Save the limit");
+  await expect(rows(page, "Limits").locator("td")).toHaveText(["carrier/book", "50", "8", /Change/]);
+  await submit(page, "Remove", {}, "Remove the limit");
+  await expect(page.getByText("No type has a limit")).toBeVisible();
+
+  const quota = "/api/v1/quotas/%3Cdefault%3E";
+  await request.put(quota, { data: { startsPerSecond: 5000 } });
+  await expect(tile(page, "Starts a second")).toHaveText("5,000");
+  await request.delete(quota);
+
+  await submit(page, "Change priority", { "Job type": "book-carrier", Priority: "7" }, "Change them all");
+  await expect(heading(page)).toContainText("Update jobs");
+  await expect(heading(page)).toContainText("Completed");
+  await expect(tile(page, "Changed")).not.toHaveText("0");
+  await expect(tile(page, "Failed")).toHaveText("0");
+});

@@ -24,8 +24,10 @@ const tones: Record<BatchOperation["state"], Tone> = {
 
 const state = (of: BatchOperation) => <Pill tone={tones[of.state]}>{words(of.state)}</Pill>;
 
+const verbOf = ({ batchOperationType: type }: BatchOperation) => (type === "UPDATE_JOB" ? "Update jobs" : actions[type].verb);
+
 const columns: Column<BatchOperation>[] = [
-  { name: "Operation", cell: (b) => <a href={link(`batches/${b.batchOperationKey}`)}>{actions[b.batchOperationType].verb}</a> },
+  { name: "Operation", cell: (b) => <a href={link(`batches/${b.batchOperationKey}`)}>{verbOf(b)}</a> },
   { name: "State", cell: state },
   { name: "Began", cell: (b) => <When time={b.startDate} /> },
   { name: "By", cell: (b) => b.actorId ?? <Nothing /> },
@@ -100,7 +102,7 @@ export function BatchPage({ batchKey }: { batchKey: Key }) {
   );
   return (
     <Page
-      title={batch ? actions[batch.batchOperationType].verb : "Batch operation"}
+      title={batch ? verbOf(batch) : "Batch operation"}
       beside={batch && state(batch)}
       lead={batch && `key ${batchKey} · began ${moment(batch.startDate)}${batch.actorId ? ` · by ${batch.actorId}` : ""}`}
       aside={orders}
@@ -115,7 +117,12 @@ function Progress({ of: batch }: { of: BatchOperation }) {
   const { operationsCompletedCount: changed, operationsFailedCount: failed, operationsTotalCount: total } = batch;
   // Unless the index can count the filter's matches, the total is only how many had been found when the work began.
   const sample = useRead(
-    async () => batch.filter && search("process-instances", { filter: batch.filter, page: { limit: 1 } }),
+    async () =>
+      batch.filter &&
+      search(batch.batchOperationType === "UPDATE_JOB" ? "jobs" : "process-instances", {
+        filter: batch.filter,
+        page: { limit: 1 },
+      }),
     [],
   ).value;
   const done = batch.state === "COMPLETED";

@@ -1,3 +1,4 @@
+import { holds, useCaller } from "../caller";
 import { count, duration, plural } from "../format";
 import type { Reading } from "../hooks";
 import { Card, Page, Table, type Column } from "../parts/layout";
@@ -5,6 +6,7 @@ import { Empty, Loaded, MissingShards, NoneFound } from "../parts/states";
 import { Nothing, Pill } from "../parts/values";
 import type { Pulse } from "../pulse";
 import type { JobQueue } from "../replies";
+import { Limits, Prioritize, TenantQuota } from "./job-flow";
 
 function workers(queue: JobQueue) {
   if (queue.unserved) return <Pill tone="bad">None for {duration(queue.idle)}</Pill>;
@@ -23,10 +25,11 @@ const columns: Column<JobQueue>[] = [
 export function QueuesPage({ pulse }: { pulse: Reading<Pulse> }) {
   const leaderless = pulse.value?.cluster.shards.filter((shard) => shard.leader === null) ?? [];
   const gathered = { missingShards: leaderless.map((shard) => shard.id) };
+  const readsLimits = holds(useCaller());
   return (
     <Page title="Queues" lead="The jobs that no worker holds, and the workers that have polled in the last 70 seconds.">
       <MissingShards of={gathered} />
-      <Card title="Job types">
+      <Card title="Job types" aside={<Prioritize />}>
         <Loaded reading={pulse}>
           {({ cluster: { queues } }) =>
             queues ? (
@@ -39,6 +42,8 @@ export function QueuesPage({ pulse }: { pulse: Reading<Pulse> }) {
           }
         </Loaded>
       </Card>
+      {readsLimits && <Limits />}
+      <TenantQuota />
     </Page>
   );
 }
