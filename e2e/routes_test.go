@@ -129,6 +129,13 @@ func useJobLimitRoutes(d endpoint) {
 	require.Contains(d.t, d.must(get("/api/v1/job-limits")).body, "weigh")
 	d.must(write("DELETE", nil, "/api/v1/job-limits/weigh"))
 	require.NotContains(d.t, d.must(get("/api/v1/job-limits")).body, "weigh")
+	const quota = "/api/v1/quotas/<default>"
+	d.must(write("PUT", object{"startsPerSecond": 5000}, quota))
+	require.Contains(d.t, d.must(get("/api/v1/quotas")).body, "5000")
+	d.must(write("DELETE", nil, quota))
+	require.NotContains(d.t, d.must(get("/api/v1/quotas")).body, "5000")
+	update := post(object{"filter": object{"type": "weigh"}, "changeset": object{"priority": 1}}, "/v2/jobs/batch-update")
+	require.Equal(d.t, "UPDATE_JOB", answer[rest.BatchCreated](d, update).BatchOperationType)
 }
 
 func useNodeRoutes(d endpoint) {
