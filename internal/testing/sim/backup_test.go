@@ -31,7 +31,8 @@ type cargo struct {
 
 // backupClients are the clients of a cluster, and then of the one restored from it.
 type backupClients struct {
-	cargoes []*cargo
+	deployedAt time.Time // When the deployment was acknowledged. It is zero if that must be repeated.
+	cargoes    []*cargo
 	// backingUp says that the backup has begun, and failures counts those that did not end well.
 	backingUp bool
 	failures  int
@@ -94,7 +95,7 @@ var upsets = []func(*world){
 
 // work sends cargoes, so far apart on average, and does their jobs.
 func (h *backupClients) work(w *world, gap time.Duration, done func() bool) *taskGroup {
-	w.ask(&api.Request{Op: deployment(models.Shipment)})
+	h.deploy(w)
 	w.awaitReady()
 	clients := &taskGroup{scheduler: &w.scheduler}
 	clients.spawn(func() {
@@ -107,6 +108,13 @@ func (h *backupClients) work(w *world, gap time.Duration, done func() bool) *tas
 	})
 	h.employ(w, clients, done)
 	return clients
+}
+
+func (h *backupClients) deploy(w *world) {
+	if h.deployedAt.IsZero() {
+		w.ask(&api.Request{Op: deployment(models.Shipment)})
+		h.deployedAt = w.trueTime()
+	}
 }
 
 func (h *backupClients) workAndBackUp(w *world) {
@@ -253,6 +261,7 @@ func (h *backupClients) finish(w *world) {
 		oneOf(w.rand, upsets...)(w)
 	}
 	w.awaitReady()
+	h.deploy(w)
 	old := h.youngest
 	workers := taskGroup{scheduler: &w.scheduler}
 	finished := false

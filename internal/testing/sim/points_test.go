@@ -129,6 +129,9 @@ func TestAnyPointUnderLoadAndFaultsRestoresEveryShipmentOnce(t *testing.T) {
 
 // forgetAfter has the clients repeat what a point may lack.
 func (h *backupClients) forgetAfter(chosen backup.Point) {
+	if h.deployedAt.UnixMilli() >= chosen.Began {
+		h.deployedAt = time.Time{}
+	}
 	for _, c := range h.cargoes {
 		if c.keyAt.UnixMilli() >= chosen.Began {
 			c.key = 0
