@@ -19,6 +19,7 @@ That rule suits only fences that are brief. With `--fence-after`, both survivors
 and a replica asks for its release as soon as it runs. `verify` has lost its excuse for stuck fences too.
 
 **Cost.** If A loses its disk while B is stopped with a fence, the shard waits although B may only have restarted. A and C cannot tell that from the loss above. The search's check of progress now allows that one wait.
+Seed 1000000053 of `TestSeedsWithFences` met it, so the simulated operator now attends to such a stop as to a reboot. `TestAFencesHolderMayLoseItsDisk` keeps it as an expected failure of fence-blocks-majority.
 
 **What remains.** If A reboots on an older copy that nothing exposes, instead of being wiped, that is [two older copies](2027-01-02-two-older-copies.md).
 
@@ -36,3 +37,4 @@ Our first fix had every recovery claim an incarnation, so that C would tell B to
 `TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk` failed. A claim now has two rounds instead. A peer that confirms the second and is then wiped learns the first from the other peer. A reboot takes one more round trip and sync.
 
 **Tests.** The scripts of `internal/raft/recovery/fence_test.go`, the search "a former machine with a fence", and `TestAFormerMachineWithAFenceIsNoWitnessForAWipedPeer` in `internal/testing/sim`.
+The scripts of the two losses and of the loop fail without their fixes. With `-deep`, "a former machine and a wipe" finds nothing in 5.6 million worlds, and "fences" nothing in 56 million. **The search of the second lead has not been run to its end.** It had found nothing when we stopped it after 45 minutes.

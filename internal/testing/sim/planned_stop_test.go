@@ -79,6 +79,28 @@ func TestAPlannedStopLeavesNoFenceBehind(t *testing.T) {
 	})
 }
 
+// A and C cannot tell this from B's return to a former machine. The operator's order loses nothing.
+func TestAFencesHolderMayLoseItsDisk(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	mustRecover(t, reliablePlan(1, 3), func(w *world) {
+		a := w.nodes[0]
+		restartC := w.stop(record.Kill, w.nodes[2])
+		starts := w.startWaiters()
+		restartB := w.stopAsPlanned(record.Kill, w.nodes[1])
+		w.exchangeDisks(record.Wipe, []*node{a}, []*inode{nil})
+		restartB()
+		restartC()
+		ready = w.eventually(time.Minute, a.ready)
+		w.recoverGroups(anyGroup)
+		w.awaitReady()
+		w.mustKeep(starts)
+	})
+	knownissue.Expect(t, "fence-blocks-majority", "the shards wait", func(t testing.TB) {
+		require.True(t, ready, "the shards wait, although only one disk is bad")
+	})
+}
+
 // stopBesideOutage is a random fault: one node is told to stop while another is cut off.
 func (w *world) stopBesideOutage() {
 	away := w.anyNode()
@@ -97,6 +119,7 @@ func (w *world) stopBesideOutage() {
 	excuse()
 	if p == n.process {
 		n.kill()
+		n.rebooted = true // With a fence it is no witness either, so a peer's bad disk needs the operator.
 		w.keepDown(oneOf(w.rand, record.Kill, record.Reboot), "as planned", n, w.faultDuration())
 	}
 }
