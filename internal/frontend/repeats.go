@@ -72,15 +72,11 @@ type possibleRepeat struct {
 }
 
 // unlessRepeat wraps the callback of a start, so that a refusal for overload gives way to the first answer.
-func (f *Frontend) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Command, body []byte, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+func (f *Frontend) unlessRepeat(req *api.Request, processID string, body []byte, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
 	if strings.HasPrefix(req.RequestId, f.IDPrefix) {
 		return done // This node has just made the id up.
 	}
-	start := &possibleRepeat{
-		frontend: f, done: done, probablyNew: req.ProbablyNew, command: body, deadline: deadline,
-		processID: m.Definition(cmd.Definitions[0]).Definition.ProcessId,
-	}
-	return start.answered
+	return (&possibleRepeat{frontend: f, done: done, probablyNew: req.ProbablyNew, command: body, deadline: deadline, processID: processID}).answered
 }
 
 // unlessCaught wraps the callback of a message whose name starts a process, so that it is not refused for overload if it is for a live instance.
@@ -91,12 +87,17 @@ func (f *Frontend) unlessCaught(m *catalog.Map, op *api.Publish, body []byte, de
 	return (&possibleRepeat{frontend: f, done: done, command: body, deadline: deadline}).answered
 }
 
-// question returns a request without its variables.
-func (p *possibleRepeat) question(req *api.Request) *api.Request {
-	if op := req.GetPublish(); op != nil {
-		return &api.Request{RequestId: req.RequestId, Op: &api.Request_Publish{Publish: &api.Publish{Name: op.Name, CorrelationKey: op.CorrelationKey}}}
+// lookUpOf returns the look-up of a command's first answer. It leaves out the variables.
+func lookUpOf(command []byte, processID string, deadline time.Duration) *router.Request {
+	cmd := decodeOwn(command)
+	question := &api.Request{RequestId: cmd.Request.RequestId}
+	if op := cmd.Request.GetPublish(); op != nil {
+		question.Op = &api.Request_Publish{Publish: &api.Publish{Name: op.Name, CorrelationKey: op.CorrelationKey}}
+	} else {
+		question.Op = &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: cmd.Request.GetStart().BusinessId}}
 	}
-	return &api.Request{RequestId: req.RequestId, Op: &api.Request_Start{Start: &api.Start{ProcessId: p.processID, BusinessId: req.GetStart().BusinessId}}}
+	body := wire.Marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, FormerFingerprint: cmd.FormerFingerprint, Request: question})
+	return &router.Request{To: router.Slot(cmd.Slot), Kind: wire.Call_FIRST_ANSWER, Body: body, Deadline: deadline}
 }
 
 // answered runs on any goroutine.
@@ -106,19 +107,13 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		p.done(response)
 		return
 	}
-	cmd := decodeOwn(p.command)
-	lookUp := &router.Request{
-		To:       router.Slot(cmd.Slot),
-		Kind:     wire.Call_FIRST_ANSWER,
-		Body:     wire.Marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, FormerFingerprint: cmd.FormerFingerprint, Request: p.question(cmd.Request)}),
-		Deadline: f.Runtime.Now() + lookUpTimeout,
-		Done:     func(reply *wire.Reply) { p.lookedUp(cmd.Slot, response, reply.GetResponse()) },
-	}
+	lookUp := lookUpOf(p.command, p.processID, f.Runtime.Now()+lookUpTimeout)
+	lookUp.Done = func(reply *wire.Reply) { p.lookedUp(lookUp.To, response, reply.GetResponse()) }
 	f.route(lookUp)
 }
 
 // lookedUp tells the client what was found, which is nil if the leader did not answer.
-func (p *possibleRepeat) lookedUp(slot uint32, refusal, found *api.Response) {
+func (p *possibleRepeat) lookedUp(to router.Address, refusal, found *api.Response) {
 	switch {
 	case found == nil:
 		p.done(refusal)
@@ -127,8 +122,29 @@ func (p *possibleRepeat) lookedUp(slot uint32, refusal, found *api.Response) {
 	case found.Code == api.Code_UNKNOWN:
 		// The message starts nothing, or the start is stored and its answer waits for its signal waits to open.
 		// Either way the command is like any other write to a live instance.
-		p.frontend.send(router.Slot(slot), wire.Call_WRITE, p.command, p.deadline, p.done)
+		p.frontend.send(to, wire.Call_WRITE, p.command, p.deadline, p.done)
 	default:
 		p.done(found)
 	}
+}
+
+// settleDoubt follows the refusal of a start of which an earlier attempt may be stored. If such starts were exempt from
+// admission, a shard would take on the more the later it answers, and the more often its lead moves.
+//
+// A look-up that finds nothing settles the doubt, as a reply of DONE would. Each earlier attempt had ended, or named a
+// term that was over. The look-up is a linearizable read that begins later, so it sees each of them that will ever be committed.
+func (c *call) settleDoubt(reason string) {
+	lookUp := lookUpOf(c.Body, c.processID, c.Deadline)
+	lookUp.Done = func(reply *wire.Reply) {
+		switch found := reply.GetResponse(); {
+		case found == nil:
+			c.queueForRetry(reason)
+		case found.Code == api.Code_NOT_FOUND:
+			c.finish(c.refused(reason))
+		default:
+			c.StaysStart = false
+			c.attempt()
+		}
+	}
+	c.caller.lane.Router.Send(lookUp)
 }

@@ -16,7 +16,7 @@ import (
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
 const (
-	commandRequest, commandDefinitions, commandEnvelope, commandBundle, commandDirectReplies = 1, 4, 5, 12, 14
+	commandRequest, commandDefinitions, commandEnvelope, commandBundle = 1, 4, 5, 12
 
 	requestTag, requestID, requestProbablyNew   = 1, 2, 90
 	requestPublish, requestBroadcast            = 4, 8
@@ -235,14 +235,4 @@ func messageFields(message []byte) func(yield func(protowire.Number, []byte) boo
 			rest = rest[size:]
 		}
 	}
-}
-
-// HasDirectReplies reports whether an encoded command has envelopes that a client waits for.
-func HasDirectReplies(command []byte) bool {
-	for number := range messageFields(command) {
-		if number == commandDirectReplies {
-			return true
-		}
-	}
-	return false
 }

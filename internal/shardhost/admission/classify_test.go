@@ -11,7 +11,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 func encoded(cmd *record.Command) []byte {
@@ -103,11 +102,4 @@ func TestOnlyACallNamesItsCaller(t *testing.T) {
 	}
 	require.EqualValues(t, 5, callerOf(record.Binding_PROCESS))
 	require.Zero(t, callerOf(record.Binding_SIGNAL_STARTS))
-}
-
-func TestACommandWithDirectRepliesIsRecognized(t *testing.T) {
-	cmd := &record.Command{Envelope: &record.Envelope{Slot: 1}, Attempt: &record.Attempt{Id: 1}}
-	require.False(t, HasDirectReplies(wire.Marshal(cmd)))
-	cmd.DirectReplies = []*record.DirectReply{{To: cmd.Attempt}}
-	require.True(t, HasDirectReplies(wire.Marshal(cmd)))
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -15,7 +16,7 @@ import (
 // The steps, which the control loop takes for all lanes:
 //
 //  1. A label that asks for something is noted, and any reply from its receiver clears the note. Under load that is all.
-//  2. If a note is a tick old, the node is pinged: a bare header is relayed on both paths, and echoed in the same way.
+//  2. If a note is a tick older than the relays explain, the node is pinged: a bare header is relayed, and echoed in the same way.
 //     The wait for that echo counts from the note.
 //  3. If it takes too long, the overlay is bypassed for a while.
 //  4. The last relay tells the sender if the receiver's machine refuses connections. The sender then tries for
@@ -26,23 +27,24 @@ const (
 	bypassAfter = 300 * time.Millisecond
 	// directFor is how long a peer is then reached directly.
 	directFor = 2 * time.Second
-	// maxBypasses bounds the bypasses that are in use at once. Echoes are also late under overload,
+	// No more than maxBypasses nodes are bypassed to within bypassKeptFor. Echoes are also late under overload,
 	// when connections to all peers would make it worse.
-	maxBypasses = 16
+	maxBypasses, bypassKeptFor = 16, 20 * time.Second
 )
 
-// bypasses has the times at which the latest ones end, as a ring. The one at nextBypass ends first.
-type bypasses struct {
-	bypassesEnd [maxBypasses]time.Duration
-	nextBypass  int
+// A bypassSlot is taken by one node until some time.
+type bypassSlot struct {
+	node  uint64
+	until time.Duration
 }
 
 // reviewDistant takes steps 2 and 3 for a trunk.
 func (m *Mesh) reviewDistant(p *peer, now time.Duration) {
-	if asked := p.askedAt.get(); asked != 0 && now-asked >= tick {
+	if asked := p.askedAt.get(); asked != 0 && now-asked >= tick+p.extraTime() {
 		m.awaitAsked(p, now)
 	}
-	mayBypass := now >= p.crowdedUntil && (p.lastAnsweredDirectly(now) || !p.overlayHasTurn(now))
+	// A node that crawls would be no quicker to answer directly, and has the least time for more packets.
+	mayBypass := now >= max(p.crowdedUntil, p.crawlingUntil) && (p.lastAnsweredDirectly(now) || !p.overlayHasTurn(now))
 	if m.usesRelays.Load() && p.overdue(now, bypassAfter) && p.needsPings(now) && mayBypass {
 		m.bypass(p, now)
 	}
@@ -58,17 +60,17 @@ func (m *Mesh) awaitAsked(p *peer, now time.Duration) {
 
 // sendOrRelay sends p's frame. One that is only a header goes the way of labels, so that it tests that way.
 func (m *Mesh) sendOrRelay(p *peer) {
-	var paths pathPair
+	var way path
 	if p.isTrunk && !p.hasMessages() {
-		paths = m.pathsFor(p.contact)
+		way = m.pathFor(p.contact)
 	}
-	if paths.first == nil {
+	if way == nil {
 		m.sendFrame(p)
 		return
 	}
 	h := m.headerFor(p, m.Runtime.Now(), false)
 	m.payload = h.append(m.payload[:0])
-	m.sendLabel(p.contact, paths, label{kind: relayedHeader, target: ToLane(0), payload: m.payload}, Urgent)
+	m.sendLabel(p.contact, way, label{kind: relayedHeader, target: ToLane(0), payload: m.payload})
 }
 
 func (m *Mesh) receiveRelayedHeader(from uint64, payload []byte, _ any) {
@@ -94,13 +96,16 @@ func (p *peer) lastAnsweredDirectly(now time.Duration) bool {
 
 // bypass has p pinged and reached directly for a while, if a bypass is free.
 func (m *Mesh) bypass(p *peer, now time.Duration) {
-	if now < m.bypassesEnd[m.nextBypass] || m.isLink(p.id) {
+	slot := slices.IndexFunc(m.bypasses[:], func(s bypassSlot) bool { return s.node == p.id })
+	if slot < 0 {
+		slot = slices.IndexFunc(m.bypasses[:], func(s bypassSlot) bool { return now >= s.until })
+	}
+	if slot < 0 || m.isLink(p.id) {
 		return
 	}
 	p.directUntil.set(now + directFor)
 	p.pings = true
-	m.bypassesEnd[m.nextBypass] = now + directFor
-	m.nextBypass = (m.nextBypass + 1) % maxBypasses
+	m.bypasses[slot] = bypassSlot{p.id, now + bypassKeptFor}
 }
 
 // recentSenders are those whose latest labels this node has passed to their receiver. A busy sender may drop
@@ -125,7 +130,7 @@ func (m *Mesh) reportUndeliverable(receiver *contact) {
 	report := label{kind: undeliverable, target: ToLane(0), payload: binary.AppendUvarint(nil, receiver.id)}
 	for _, sender := range senders {
 		if r := m.remote(sender); r != nil {
-			m.sendLabel(r.contact, m.pathsFor(r.contact), report, Batched)
+			m.sendLabel(r.contact, m.pathFor(r.contact), report)
 		}
 	}
 }

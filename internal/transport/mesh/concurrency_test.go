@@ -51,8 +51,8 @@ func TestNoEffectOvertakesItsBackupOnRealThreads(t *testing.T) {
 		m.Suspect(to)
 		m.Clock.Time(everyone)
 		token := binary.AppendUvarint(binary.AppendUvarint(nil, number), left)
-		m.SendTo(to, ToStripe(lane.Stripe(number%lane.Stripes)), Call, []Priority{Batched, OtherPath}[number%2], text(token))
-		m.SendTo(to, ToLane(0), Reply, Urgent, text("race"))
+		m.SendTo(to, ToStripe(lane.Stripe(number%lane.Stripes)), Call, Batched, text(token))
+		m.SendTo(to, ToLane(0), Reply, Batched, text("reply"))
 		m.SendBytes(m.Self%size+1, number, Raft, Batched, func(frame []byte) []byte { return frame })
 	}
 	for id := range uint64(size) {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +20,8 @@ type contact struct {
 	refused atomic.Bool
 	// stuckSince is when it began to say that it can store nothing, and lossAt when a loss or a restart was last noticed.
 	stuckSince, lossAt moment
-	// slowUntil is how long relayed labels avoid it.
-	slowUntil moment
+	// relayDelay is what it last said of itself, and allowance how much later than a link it may answer; see slow_relays.go.
+	relayDelay, allowance moment
 	// queriedAt is when a lane last asked whether it is suspect.
 	queriedAt moment
 	// active says that the control loop attends to it. It was last in use at usedAt.
@@ -34,13 +35,13 @@ type contact struct {
 	// The control loop publishes these of the trunk: since when it has waited for an echo, and the latest round trip plus one.
 	trunkWaitingSince, trunkRoundTrip moment
 
-	races races
 	trunk trunkBuffer
 }
 
 // contacts are those of one node.
 type contacts struct {
-	byID sync.Map
+	// byID is replaced under the mutex, and never changed.
+	byID atomic.Pointer[byNode[*contact]]
 
 	mu sync.Mutex
 	// woken has those that have become active, and filled those whose trunks have got labels, until the control loop takes them.
@@ -52,14 +53,17 @@ type contacts struct {
 // contact returns nil for a node without an address, so that ids from the network cannot use up memory. A node that has
 // just joined is soon known, and retries.
 func (n *Node) contact(id uint64) *contact {
-	c, found := n.byID.Load(id)
-	if !found {
-		if id == n.Self || n.Address(id) == "" {
-			return nil
-		}
-		c, _ = n.byID.LoadOrStore(id, &contact{id: id})
+	if c := n.byID.Load().get(id); c != nil || id == n.Self || n.Address(id) == "" {
+		return c
 	}
-	return c.(*contact)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	all := *n.byID.Load()
+	if all.get(id) == nil {
+		all = slices.Clone(all).with(id, &contact{id: id})
+		n.byID.Store(&all)
+	}
+	return all[id]
 }
 
 // touch has the control loop attend to a contact for a while.
@@ -104,8 +108,8 @@ func (cs *contacts) take(list *[]*contact, into []*contact) []*contact {
 func (c *contact) hear(now time.Duration, s condition) {
 	c.heardAt.advance(now)
 	setFlag(&c.refused, false)
-	if s.heldUp {
-		c.slowUntil.advance(now + avoidFor/4)
+	if c.relayDelay.get() != s.relayDelay {
+		c.relayDelay.set(s.relayDelay)
 	}
 	switch wasStuck := c.stuckSince.get() != 0; {
 	case s.stuck && !wasStuck:
@@ -127,14 +131,14 @@ type remote struct {
 
 // remote returns nil if there is no such contact.
 func (m *Mesh) remote(id uint64) *remote {
-	r := m.remotes[id]
+	r := m.remotes.get(id)
 	if r == nil {
 		c := m.contact(id)
 		if c == nil {
 			return nil
 		}
 		r = &remote{contact: c, assumed: m.Lanes}
-		m.remotes[id] = r
+		m.remotes = m.remotes.with(id, r)
 	}
 	if count := lane.Count(r.lanes.Load()); count != 0 {
 		r.isKnown = true

@@ -15,7 +15,7 @@ type tardyLoop struct {
 
 func (l *tardyLoop) After(d time.Duration, f func()) { l.rig.After(d+l.late, f) }
 
-func TestADistantNodeRelaysOnlySecondCopiesWhileItIsHeldUp(t *testing.T) {
+func TestADistantNodeRelaysNothingWhileItIsHeldUp(t *testing.T) {
 	r := ringRig(6)
 	from := r.nodes[1]
 	relay := r.nodes[3]
@@ -23,23 +23,23 @@ func TestADistantNodeRelaysOnlySecondCopiesWhileItIsHeldUp(t *testing.T) {
 	relay.loop = tardy
 	r.count(from, relay, 5*time.Second)
 	require.Zero(t, relay.HeldUp())
-	require.Equal(t, pathPair{path{2, 3, 4}, path{6, 5, 4}}, from.currentRoutes().to(4))
+	require.Equal(t, path{2, 3, 4}, from.currentRoutes().to(4))
 
 	tardy.late = 10 * time.Millisecond
 	r.count(from, relay, 2*time.Second)
-	require.Greater(t, relay.HeldUp(), relayLimit)
-	require.Equal(t, pathPair{path{6, 5, 4}, path{2, 3, 4}}, from.currentRoutes().to(4))
+	require.Greater(t, relay.HeldUp(), 0.06)
+	require.Equal(t, path{6, 5, 4}, from.currentRoutes().to(4))
 
 	tardy.late = 0
 	r.count(from, relay, 15*time.Second)
-	require.Equal(t, path{2, 3, 4}, from.currentRoutes().to(4).first)
+	require.Equal(t, path{2, 3, 4}, from.currentRoutes().to(4))
 }
 
 func TestOnePauseDoesNotMakeASlowRelay(t *testing.T) {
 	var h holdUps
 	h.note(time.Minute, tick)
 	h.tick()
-	require.Less(t, h.share, relayLimit/2)
+	require.Less(t, h.share, 0.03)
 }
 
 func TestANodeOfASingleCellDoesNotMeasureItsHoldUps(t *testing.T) {

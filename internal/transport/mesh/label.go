@@ -6,57 +6,46 @@ import (
 )
 
 // A label is a message that travels alone, so that each relay can pass it on without the frame that has brought it.
-// These are its parts. Numbers are varints, so a label adds about ten bytes in a cluster of 400.
+// These are its parts. Numbers are varints, so a label adds about eleven bytes in a cluster of 400.
 //
 //   - The length of all that follows.
-//   - A byte for the relays: four bits count the nodes on the path, three the detours so far, and one marks a second copy.
+//   - A byte for the relays: four bits count the nodes on the path, and the others the detours so far.
 //   - The path: the nodes that come after the one that gets this frame.
-//   - The body, which relays do not change: a byte with the kind and five flags, the target, the sender, the sender's
-//     order unless that is zero, two bytes if the label is in a race, and the payload.
+//   - The body, which relays do not change: a byte with the kind and two flags, the target, the sender, its relay delay,
+//     its order unless that is zero, and the payload.
 type label struct {
 	kind      Kind
 	target    Target
 	from      uint64
 	order     uint64
 	condition condition
-	// entry and takeSecond are valid if isRace is set; see race.go.
-	isRace, takeSecond bool
-	entry              raceEntry
-	payload            []byte
+	payload   []byte
 }
 
 // A route is the first part of a label.
 type route struct {
 	// hops counts the nodes in path, which is encoded.
 	hops, detours byte
-	isCopy        bool
 	path          []byte
 }
 
 const (
 	hopBits, hopMask = 4, 1<<hopBits - 1
 	maxDetours       = 4
-	copyFlag         = 1 << 7
 
 	// kindMask is for the kind's distance from Call.
-	kindMask            = 1<<3 - 1
-	labelRaceFlag       = 1 << 3
-	labelTakeSecondFlag = 1 << 4
-	labelHeldUpFlag     = 1 << 5
-	labelStuckFlag      = 1 << 6
-	labelOrderFlag      = 1 << 7
+	kindMask       = 1<<3 - 1
+	labelStuckFlag = 1 << 3
+	labelOrderFlag = 1 << 4
 )
 
 // appendHead appends the body up to the payload.
 func (l *label) appendHead(b []byte) []byte {
-	first := byte(l.kind-Call) | flagIf(l.isRace, labelRaceFlag) | flagIf(l.takeSecond, labelTakeSecondFlag) |
-		flagIf(l.condition.heldUp, labelHeldUpFlag) | flagIf(l.condition.stuck, labelStuckFlag) | flagIf(l.order != 0, labelOrderFlag)
+	first := byte(l.kind-Call) | flagIf(l.condition.stuck, labelStuckFlag) | flagIf(l.order != 0, labelOrderFlag)
 	b = binary.AppendUvarint(append(b, first, byte(l.target)), l.from)
+	b = binary.AppendUvarint(b, uint64(l.condition.relayDelay.Milliseconds()))
 	if l.order != 0 {
 		b = binary.AppendUvarint(b, l.order)
-	}
-	if l.isRace {
-		b = append(b, byte(l.entry), byte(l.entry>>8))
 	}
 	return b
 }
@@ -67,16 +56,11 @@ func parseBody(body []byte) (l label, ok bool) {
 	in := decoder{rest: body}
 	first := in.byte()
 	l.kind = Call + Kind(first&kindMask)
-	l.isRace = first&labelRaceFlag != 0
-	l.takeSecond = first&labelTakeSecondFlag != 0
-	l.condition = condition{heldUp: first&labelHeldUpFlag != 0, stuck: first&labelStuckFlag != 0}
 	l.target = Target(in.byte())
 	l.from = in.uvarint()
+	l.condition = condition{relayDelay: in.relayDelay(), stuck: first&labelStuckFlag != 0}
 	if first&labelOrderFlag != 0 {
 		l.order = in.uvarint()
-	}
-	if l.isRace {
-		l.entry = raceEntry(in.byte()) | raceEntry(in.byte())<<8
 	}
 	l.payload = in.rest
 	return l, !in.failed
@@ -115,7 +99,7 @@ func (r *route) labelSize(body int) int {
 // appendLabel takes the body in two parts.
 func (r *route) appendLabel(b, head, payload []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(1+len(r.path)+len(head)+len(payload)))
-	b = append(b, r.hops|r.detours<<hopBits|flagIf(r.isCopy, copyFlag))
+	b = append(b, r.hops|r.detours<<hopBits)
 	return append(append(append(b, r.path...), head...), payload...)
 }
 
@@ -124,7 +108,7 @@ func nextLabel(b []byte) (r route, body, rest []byte, ok bool) {
 	outer := decoder{rest: b}
 	in := decoder{rest: outer.bytes(outer.uvarint())}
 	first := in.byte()
-	r = route{hops: first & hopMask, detours: first &^ copyFlag >> hopBits, isCopy: first&copyFlag != 0, path: in.rest}
+	r = route{hops: first & hopMask, detours: first >> hopBits, path: in.rest}
 	for range r.hops {
 		in.uvarint()
 	}

@@ -11,36 +11,30 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/clock"
 )
 
-func TestALabelAddsTenBytesToACallInAClusterOf400(t *testing.T) {
+func TestALabelAddsElevenBytesToACallInAClusterOf400(t *testing.T) {
 	l := label{kind: Call, target: ToStripe(63), from: 400}
 	r := routeAlong(path{7, 100, 300}, nil)
-	require.Len(t, r.appendLabel(nil, l.appendHead(nil), make([]byte, 200)), 210)
+	require.Len(t, r.appendLabel(nil, l.appendHead(nil), make([]byte, 200)), 211)
 }
 
 func FuzzALabelSurvivesItsRelays(f *testing.F) {
 	f.Add(byte(0), byte(0), uint64(1), uint64(0), byte(0), []byte{}, []byte{})
 	f.Add(byte(0xff), byte(80), uint64(400), uint64(1<<63), byte(0xff), []byte("fifteen relays.."), make([]byte, 126))
 	f.Fuzz(func(t *testing.T, kind, target byte, from, order uint64, flags byte, nodes, payload []byte) {
-		sent := label{kind: Call + Kind(kind)%(piece-Call), target: Target(target), from: from, order: order, condition: condition{flags&1 != 0, flags&2 != 0}, payload: payload}
-		if kind&128 != 0 {
-			sent.isRace = true
-			sent.takeSecond = kind&64 != 0
-			sent.entry = raceEntry(from ^ order)
-		}
+		sent := label{kind: Call + Kind(kind)%(piece-Call), target: Target(target), from: from, order: order, condition: condition{time.Duration(flags) * 7 * time.Millisecond, flags&2 != 0}, payload: payload}
 		way := path{1}
 		for _, node := range nodes[:min(len(nodes), maxHops-1)] {
 			way = append(way, uint64(node)<<(node%57))
 		}
 		r := routeAlong(way, nil)
 		r.detours = flags >> 2 % (maxDetours + 1)
-		r.isCopy = flags&128 != 0
 		first := r
 		encoded := r.appendLabel(nil, sent.appendHead(nil), payload)
 		for visited := (path{1}); ; {
 			_, _, _, ok := nextLabel(encoded[:len(encoded)-1])
 			require.False(t, ok, "it is cut short")
 			r, body, rest, ok := nextLabel(append(encoded, "next"...))
-			require.Equal(t, []any{true, "next", first.detours, first.isCopy, len(encoded)}, []any{ok, string(rest), r.detours, r.isCopy, r.labelSize(len(body))})
+			require.Equal(t, []any{true, "next", first.detours, len(encoded)}, []any{ok, string(rest), r.detours, r.labelSize(len(body))})
 			if r.hops == 0 {
 				got, ok := parseBody(body)
 				require.Equal(t, []any{true, way, string(payload)}, []any{ok, visited, string(got.payload)})
@@ -65,7 +59,7 @@ func FuzzFrames(f *testing.F) {
 	r := ringRig(4).withLanes(3, 2)
 	r.beatFor(2*tick, r.nodes[2], r.nodes[1])
 	r.callFromAllLanes(time.Millisecond)
-	r.nodes[2].call(4, Urgent, "held")
+	r.nodes[2].call(4, Batched, "held")
 	r.Advance(3 * tick)
 	for frames := range slices.Chunk(r.nodes[2].sent, 2) {
 		f.Add(frames[0], frames[len(frames)-1], byte(2))
@@ -77,7 +71,7 @@ func FuzzFrames(f *testing.F) {
 		for _, m := range n.lanes {
 			m.HandleBytes(Call, func(_ uint64, payload []byte) {
 				for _, to := range payload[:min(len(payload), 8)] {
-					m.SendTo(uint64(to), Target(to), Reply, Urgent, text(""))
+					m.SendTo(uint64(to), Target(to), Reply, Batched, text(""))
 				}
 			})
 		}
@@ -88,7 +82,7 @@ func FuzzFrames(f *testing.F) {
 		require.Equal(t, 2, finished)
 		require.Zero(t, n.decodedBytes.Load())
 		n.Clock.Time(everyone)
-		require.Less(t, len(n.remotes), len(r.nodes))
+		require.LessOrEqual(t, len(n.remotes), len(r.nodes))
 
 		r.nodes[2].mute = true
 		r.chat(2 * suspectAfter)

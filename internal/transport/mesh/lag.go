@@ -34,9 +34,9 @@ type roundTrips struct {
 	count uint64
 	total time.Duration
 	// recentCount and recentTotal are since the last tick.
-	recentCount, recentTotal time.Duration
-	// average was last updated at averagedAt.
-	average, averagedAt time.Duration
+	recentCount, recentTotal, recentUncapped time.Duration
+	// average was last updated at averagedAt. uncapped is the same, but its samples count up to longestRelayDelay.
+	average, uncapped, averagedAt time.Duration
 	// shortest is the least since the last tick, and lastShortest the least in the tick before averagedAt.
 	shortest, lastShortest time.Duration
 	// lasting has the last few values of lastShortest.
@@ -73,6 +73,7 @@ func (r *roundTrips) add(took time.Duration) {
 	}
 	r.recentCount++
 	r.recentTotal += min(took, longestSample)
+	r.recentUncapped += min(took, longestRelayDelay)
 }
 
 func (r *roundTrips) tick(now time.Duration) {
@@ -80,9 +81,12 @@ func (r *roundTrips) tick(now time.Duration) {
 		return
 	}
 	mean := r.recentTotal / r.recentCount
+	uncapped := r.recentUncapped / r.recentCount
 	if !r.current(now) {
 		r.average = mean
+		r.uncapped = uncapped
 	}
+	r.uncapped += (uncapped - r.uncapped) / lagTicks
 	r.average += (mean - r.average) / lagTicks
 	r.averagedAt = now
 	r.lastShortest = r.shortest
@@ -91,6 +95,7 @@ func (r *roundTrips) tick(now time.Duration) {
 	r.least.add(r.shortest, now)
 	r.recentCount = 0
 	r.recentTotal = 0
+	r.recentUncapped = 0
 }
 
 func (r *roundTrips) current(now time.Duration) bool {
@@ -138,6 +143,7 @@ func (m *Mesh) delayOf(p *peer, now time.Duration) time.Duration {
 }
 
 // RoundTrip returns the shortest of the latest round trips to a node. It is unknown if there has been none for a second.
+// That of a distant node is then estimated from the relays' delays.
 func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
 	r := m.remote(node)
 	if r == nil {
@@ -146,8 +152,10 @@ func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
 	if p := r.measured(m.Runtime.Now()); p != nil {
 		return p.roundTrips.lastShortest, true
 	}
-	published := r.trunkRoundTrip.get()
-	return max(0, published-1), m.id != 0 && published != 0
+	if published := r.trunkRoundTrip.get(); published != 0 {
+		return published - 1, m.id != 0
+	}
+	return r.allowance.get(), false
 }
 
 // measured returns the end with the shortest round trip, or nil if none has had one for a second.
@@ -196,7 +204,7 @@ func (m *Mesh) reviewLag(now time.Duration) {
 	usual := averages[len(averages)*2/3]
 	for _, p := range m.active {
 		if p.isTrunk && p.roundTrips.current(now) && muchSlower(p.roundTrips.average, usual) {
-			p.slowUntil.set(now + avoidFor)
+			p.slowUntil = now + avoidFor
 		}
 	}
 }

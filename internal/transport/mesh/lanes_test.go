@@ -243,20 +243,14 @@ func TestEveryLaneIsToldOfARefusedConnectionAndOfAStuckLog(t *testing.T) {
 	}
 }
 
-func TestARelayThatCannotFlushDropsSecondCopiesFirstAndHoldsUpNobody(t *testing.T) {
-	r := ringRig(4)
-	from := r.nodes[1]
-	second := r.nodes[from.currentRoutes().to(3).second[0]]
-	second.stall(0)
-	flood := func(priority Priority) int {
-		for range 2 * roomForTransit / largestCopied {
-			from.call(3, priority, strings.Repeat("x", largestCopied))
-			r.Advance(20 * time.Microsecond)
-		}
-		r.Advance(tick / 2)
-		return len(second.contact(3).trunk.labels)
+func TestARelayThatCannotFlushKeepsOnlySoMuch(t *testing.T) {
+	const size = 8 << 10
+	r, from, relay, to := relayingRig()
+	relay.stall(0)
+	for range 2 * roomForTransit / size {
+		from.call(to.Self, Batched, strings.Repeat("x", size))
+		r.Advance(20 * time.Microsecond)
 	}
-	require.InDelta(t, roomForCopies, flood(Urgent), 2*largestCopied)
-	require.Equal(t, 2*roomForTransit/largestCopied, len(r.nodes[3].got))
-	require.InDelta(t, roomForTransit, flood(OtherPath), 2*largestCopied)
+	r.Advance(tick / 2)
+	require.InDelta(t, roomForTransit, len(relay.contact(to.Self).trunk.labels), 2*size)
 }

@@ -7,15 +7,16 @@ import (
 
 // This is what the mesh tells others of a node's health. All of it is only a hint; see peer.go.
 
-// wait returns since when a node has owed this lane an echo, if it does.
+// wait returns since when a node has owed this lane an echo, if it does. The wait for a distant node begins after its allowance.
 func (m *Mesh) wait(r *remote) (since time.Duration, owes bool) {
 	if m.id != 0 && !slices.ContainsFunc(r.ends, func(p *peer) bool { return p.nearFor > 0 }) {
 		since = r.trunkWaitingSince.get()
 		owes = since != 0
+		since += r.allowance.get()
 	}
 	for _, p := range r.ends {
-		if p.owesEcho() && (!owes || p.waitingSince < since) {
-			since = p.waitingSince
+		if began := p.waitingSince + p.extraTime(); p.owesEcho() && (!owes || began < since) {
+			since = began
 			owes = true
 		}
 	}
@@ -48,7 +49,7 @@ func (m *Mesh) Suspect(node uint64) bool {
 func (m *Mesh) Unanswered(node uint64) time.Duration {
 	if r := m.remote(node); r != nil {
 		if since, owes := m.wait(r); owes {
-			return m.Runtime.Now() - since
+			return max(0, m.Runtime.Now()-since)
 		}
 	}
 	return 0

@@ -9,7 +9,7 @@
 //
 //   - It packs messages into few frames, because a packet costs far more than the bytes in it. See send.go and flush.go,
 //     and relay.go for large clusters. Large messages are cut up instead; see stream.go.
-//   - It detects peers that do not answer or are slow. See peer.go, bypass.go, lag.go and holdups.go.
+//   - It detects peers that do not answer or are slow. See peer.go, bypass.go, lag.go and slow_relays.go.
 //   - It spreads the numbers of backups ahead of all that follows their barriers. See backups.go.
 //   - It carries the notes by which package clock keeps the cluster's time.
 //
@@ -72,7 +72,9 @@ type Node struct {
 	// stuckLanes has a bit for each lane whose log takes no writes.
 	stuckLanes atomic.Uint32
 	// heldUp has the bits of a float64; see holdups.go.
-	heldUp      atomic.Uint64
+	heldUp atomic.Uint64
+	// relayDelay is what this node says of itself; see slow_relays.go.
+	relayDelay  moment
 	nextWarning moment
 	startedAt   time.Duration
 }
@@ -83,6 +85,7 @@ func NewNode(config Config) *Node {
 	n := &Node{Config: config, lanes: make([]*Mesh, config.Lanes.Loops()), startedAt: config.Runtime.Now()}
 	n.arrivals.New = func() any { return newArrival(n) }
 	n.routes.Store(&routes{})
+	n.byID.Store(new(byNode[*contact]))
 	return n
 }
 

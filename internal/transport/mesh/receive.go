@@ -263,9 +263,6 @@ func (m *Mesh) receiveLabels(labels []arrivedLabel) {
 		case m.Hears(l.from, l.order):
 			r.hear(now, l.condition)
 			m.touch(r.contact, now)
-			if l.isRace {
-				r.races.finish(l.entry, l.takeSecond, now)
-			}
 			m.deliver(r, l.kind, l.payload, l.decoded)
 		default:
 			m.control().loop.Post(func() { m.Challenge(r.id) })

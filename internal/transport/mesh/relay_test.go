@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -66,29 +65,6 @@ func TestADeadRelayIsGoneAroundBeforeThePeerIsBlamed(t *testing.T) {
 	require.Greater(t, relay.Relayed(), before+100)
 }
 
-func TestARelayThatStallsOrDiesDelaysNoUrgentMessage(t *testing.T) {
-	faults := map[string]func(relay *node){
-		"stalls": func(relay *node) { relay.slowness = 40 * time.Millisecond },
-		"dies":   func(relay *node) { relay.mute = true },
-	}
-	for name, strike := range faults {
-		for relay := uint64(2); relay <= 4; relay += 2 {
-			r := ringRig(4)
-			from := r.nodes[1]
-			to := r.nodes[3]
-			r.count(from, to, time.Second)
-			strike(r.nodes[relay])
-			for i := range 100 {
-				call := "call " + strconv.Itoa(i)
-				from.call(to.Self, Urgent, call)
-				r.Advance(20 * time.Millisecond)
-				require.Contains(t, to.got, call, "node %d %s", relay, name)
-			}
-			require.Equal(t, map[uint64]bool{2: true, 4: true}, from.wroteTo)
-		}
-	}
-}
-
 func TestABypassTakesAtMostOnePacketInEachBatchInterval(t *testing.T) {
 	r, from, _, to := relayingRig()
 	r.count(from, to, time.Second)
@@ -101,15 +77,7 @@ func TestABypassTakesAtMostOnePacketInEachBatchInterval(t *testing.T) {
 	require.Less(t, len(from.sent), int(time.Second/from.Mesh.BatchInterval())*6/5)
 }
 
-func TestALargeMessageTakesOnlyOnePath(t *testing.T) {
-	r := ringRig(4)
-	r.nodes[1].call(3, Urgent, strings.Repeat("x", largestCopied+1))
-	r.Advance(tick / 2)
-	require.Len(t, r.nodes[3].got, 1)
-	require.Equal(t, map[uint64]bool{2: true}, r.nodes[1].wroteTo)
-}
-
-func TestEveryNodeOfARandomGraphHasTwoPathsThatShareNoRelay(t *testing.T) {
+func TestEveryNodeOfARandomGraphHasAPath(t *testing.T) {
 	const size = 400
 	r := ringRig(size)
 	random := rand.New(rand.NewPCG(1, 2))
@@ -126,21 +94,13 @@ func TestEveryNodeOfARandomGraphHasTwoPathsThatShareNoRelay(t *testing.T) {
 	}
 	from := r.nodes[1]
 	for id := uint64(2); id <= size; id++ {
-		paths := from.currentRoutes().to(id)
-		if from.isLink(id) {
-			require.Equal(t, pathPair{first: path{id}}, paths)
-			continue
+		way := from.currentRoutes().to(id)
+		require.Equal(t, id, way.destination())
+		require.Equal(t, from.isLink(id), len(way) == 1)
+		require.LessOrEqual(t, len(way), 5)
+		for i, node := range way {
+			require.Contains(t, r.overlay.Links(append(path{from.Self}, way...)[i]), node)
 		}
-		for _, way := range []path{paths.first, paths.second} {
-			require.Equal(t, id, way.destination())
-			for i, node := range way {
-				require.Contains(t, r.overlay.Links(append(path{from.Self}, way...)[i]), node)
-			}
-		}
-		for _, relay := range paths.first.relays() {
-			require.NotContains(t, paths.second, relay)
-		}
-		require.LessOrEqual(t, len(paths.first), len(paths.second))
 	}
 }
 
@@ -200,7 +160,7 @@ func TestALastingCutBehindARelayNeverMakesThePeerSuspect(t *testing.T) {
 	}
 }
 
-// Pings take the second path too, so the ends have no reason for a bypass.
+// The ends may bypass the overlay once, before the relay has noticed.
 func TestTheLastRelayGoesRoundItsBrokenLinkToTheReceiver(t *testing.T) {
 	r := ringRig(5)
 	*r.overlay = graph{1: {2, 4}, 2: {1, 3, 5}, 3: {2, 4, 5}, 4: {1, 3}, 5: {2, 3}}
@@ -208,7 +168,8 @@ func TestTheLastRelayGoesRoundItsBrokenLinkToTheReceiver(t *testing.T) {
 	to := r.nodes[3]
 	r.count(from, to, time.Second)
 	r.nodes[2].cutFrom = to.Self
-	r.count(from, to, lateAfter+2*tick)
+	r.count(from, to, 2*directFor)
+	clear(from.wroteTo)
 	to.got = nil
 	said := r.count(from, to, 3*silentAfter)
 	require.ElementsMatch(t, said, to.got)
@@ -222,7 +183,9 @@ func TestLabelsDoNotCircleRoundADeadReceiver(t *testing.T) {
 	r.nodes[3].deaf = true
 	r.nodes[3].mute = true
 	for _, n := range r.nodes[1:] {
-		n.bypassesEnd[0] = time.Hour
+		for i := range n.bypasses {
+			n.bypasses[i].until = time.Hour
+		}
 		n.call(3, Batched, "lost")
 	}
 	r.Advance(time.Second)
@@ -283,8 +246,8 @@ func TestAFrameCrossesSeveralRelaysAndSoDoItsEchoes(t *testing.T) {
 		r.Advance(4 * tick)
 	}
 	require.Len(t, to.got, 10)
-	require.Equal(t, map[uint64]bool{2: true, 9: true}, from.wroteTo)
-	require.Equal(t, map[uint64]bool{4: true, 6: true}, to.wroteTo)
+	require.Equal(t, map[uint64]bool{2: true}, from.wroteTo)
+	require.Equal(t, map[uint64]bool{4: true}, to.wroteTo)
 }
 
 func TestARelayFindsAWayRoundADeadOneThatTheEndsDoNotKnowOf(t *testing.T) {
@@ -366,7 +329,7 @@ func TestOnlyANodeWithManyActivePeersRelays(t *testing.T) {
 	require.Equal(t, map[uint64]bool{4: true, 5: true}, sayTo(4, 5))
 }
 
-func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
+func TestASlowNodeKnowsItsLagAndRelaysNothing(t *testing.T) {
 	r := ringRig(7)
 	*r.overlay = graph{1: {2, 3, 5, 6, 7}, 2: {1, 4}, 3: {1, 4}, 4: {2, 3}, 5: {1}, 6: {1}, 7: {1}}
 	from := r.nodes[1]
@@ -376,6 +339,7 @@ func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 		for range 300 {
 			for id := uint64(2); id <= 7; id++ {
 				from.call(id, Batched, "call")
+				r.nodes[id].call(1, Batched, "call")
 			}
 			r.Advance(10 * time.Millisecond)
 		}
@@ -383,7 +347,7 @@ func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 	talk()
 	require.Equal(t, 2*time.Millisecond, from.Delay(3))
 	require.Equal(t, 22*time.Millisecond, slow.Delay(1))
-	require.Equal(t, pathPair{path{3, 4}, path{2, 4}}, from.currentRoutes().to(4))
+	require.Equal(t, path{3, 4}, from.currentRoutes().to(4))
 }
 
 func TestAFrameIsNotPassedBackAndForthInFrontOfSlowRelays(t *testing.T) {
@@ -393,8 +357,8 @@ func TestAFrameIsNotPassedBackAndForthInFrontOfSlowRelays(t *testing.T) {
 	r.nodes[2].call(3, Batched, "hello")
 	r.nodes[3].call(5, Batched, "hello")
 	r.Advance(4 * tick)
-	r.nodes[2].contact(4).slowUntil.set(time.Hour)
-	r.nodes[3].contact(5).slowUntil.set(time.Hour)
+	r.nodes[2].trunkTo(4).slowUntil = time.Hour
+	r.nodes[3].trunkTo(5).slowUntil = time.Hour
 	r.Advance(tick)
 	r.nodes[1].call(6, Batched, "second")
 	r.Advance(tick)

@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/lane"
 )
 
-// Priority says how long a message may wait for others to share its frame, and which paths it takes if it is relayed.
+// Priority says how long a message may wait for others to share its frame.
 type Priority int
 
 const (
@@ -19,10 +19,6 @@ const (
 	Batched
 	// Piggyback messages are sent with the next frame to that peer, or at the next tick.
 	Piggyback
-	// Urgent messages are Batched, and take both paths.
-	Urgent
-	// OtherPath messages are Batched, and take only the path that others do not, if there are two.
-	OtherPath
 )
 
 const (
@@ -122,16 +118,16 @@ func (m *Mesh) SendTo(to uint64, target Target, kind Kind, priority Priority, ms
 	p := r.find(id)
 	// A frame is dropped if its receiver has other lanes than it assumes, and a label is not.
 	isAddressable := r.isKnown || kind.isForControl()
-	var paths pathPair
+	var way path
 	switch {
 	case isLarge(kind, size), p != nil && p.belongsInStream(s, size), priority == Immediate, p != nil && p.nearFor > 0 && isAddressable:
 	default:
 		if size <= largestRelayed {
-			paths = m.pathsFor(r.contact)
+			way = m.pathFor(r.contact)
 		}
-		if paths.first != nil || m.id != 0 || id != 0 || !isAddressable {
+		if way != nil || m.id != 0 || id != 0 || !isAddressable {
 			m.payload = appendMessage(m.payload[:0], msg, size)
-			m.sendLabel(r.contact, paths, label{kind: kind, target: target, payload: m.payload}, priority)
+			m.sendLabel(r.contact, way, label{kind: kind, target: target, payload: m.payload})
 			return
 		}
 	}
@@ -234,7 +230,7 @@ func (m *Mesh) headerFor(p *peer, now time.Duration, hasMessages bool) header {
 		from: m.Self, to: p.id, channel: lane.Channel{Local: m.id, Remote: p.lane}, lanes: m.Lanes, assumed: p.assumed,
 		boot: m.Boot, sent: now, echoBoot: p.boot, echo: p.sent, held: now - p.sentHeardAt, gaps: p.gaps, order: m.Order(),
 		asksEcho: hasMessages || p.pings, hurries: p.pings && m.relays() && p.nearFor == 0,
-		asksDirect: now < p.directUntil.get(), crowded: now < m.crowdedUntil.get(), takeSecond: p.races.prefersSecond(now), condition: m.condition(),
+		asksDirect: now < p.directUntil.get(), crowded: now < m.crowdedUntil.get(), condition: m.condition(),
 	}
 	if h.asksEcho {
 		p.await(now, now)
@@ -247,5 +243,5 @@ func (m *Mesh) headerFor(p *peer, now time.Duration, hasMessages bool) header {
 }
 
 func (n *Node) condition() condition {
-	return condition{heldUp: n.HeldUp() > relayLimit, stuck: n.stuckLanes.Load() != 0}
+	return condition{relayDelay: n.relayDelay.get(), stuck: n.stuckLanes.Load() != 0}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // This is the router's part of shardhost/sender/direct_replies.go, by which a second shard answers a call to the first.
@@ -38,6 +37,6 @@ func (r *Router) Answer(to *record.Attempt, response *api.Response) {
 	if to.Node == r.Self {
 		r.replyToSelf(reply)
 	} else {
-		r.sendReply(to.Node, mesh.Urgent, reply)
+		r.sendReply(to.Node, reply)
 	}
 }

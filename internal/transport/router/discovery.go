@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // Finding leaders.
@@ -189,16 +188,12 @@ func (r *Router) pingReplicas(route *route) {
 }
 
 func (r *Router) pingAll(route *route, nodes []uint64) {
-	priority := mesh.Batched
-	if rounds := route.search.rounds; rounds > 0 && rounds%2 == 0 {
-		priority = mesh.OtherPath // A relay may have lost the last round.
-	}
 	for _, node := range nodes {
 		ping := &wire.Call{Id: r.pingID, Group: route.group, Kind: wire.Call_PING, Forward: true}
 		if node == r.Self {
 			r.pingOwnReplica(ping)
 		} else if !r.Transport.Suspect(node) {
-			r.sendCall(node, priority, ping)
+			r.sendCall(node, ping)
 		}
 	}
 }

@@ -1,10 +1,11 @@
 package router
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // Inquiries.
@@ -18,20 +19,22 @@ import (
 //
 //  1. When attempts have waited for longer than is usual on their route, or a frame has been lost, one inquiry names them all.
 //  2. The leader's router answers at once, from its window.
-//  3. An attempt that has not arrived is copied, on another path. That costs no certainty, since only one copy is judged.
+//  3. An attempt that has not arrived is copied. That costs no certainty, since only one copy is judged.
 //  4. One that has ended has lost its reply, unless that comes in a moment. It is given up, and the request is in doubt.
-//     The next attempt and its reply take both paths.
 //  5. One that is being served is asked about at doubling intervals.
+//  6. A tick has room for only so many inquiries. The routes take turns, so that a slow shard does not use them up.
 const (
 	// An attempt waits for between minInquiryDelay and maxInquiryDelay before it is asked about, besides the round trip.
 	minInquiryDelay, maxInquiryDelay = 3 * tick, time.Second
-	// overtakenFor is how long after the finding of step 4 the reply may still come, by a slower path. It doubles with each
+	// overtakenFor is how long after the finding of step 4 the reply may still come, since paths change. It doubles with each
 	// reply that a request has given up, or a path that is always slower than this would let none arrive.
 	overtakenFor = 2 * tick
 	// largeReply is the size above which a reply may fall behind a finding for its size alone.
 	largeReply = 64 << 10
 	// maxAsked keeps an inquiry small enough to be relayed. The other attempts wait for the next tick.
 	maxAsked = 2048
+	// inquiriesPerTick is that room. It is about what the loss of one relay calls for over a few ticks.
+	inquiriesPerTick = 16
 )
 
 type inquiryState struct {
@@ -42,38 +45,44 @@ type inquiryState struct {
 }
 
 // An inquiryKey has what the attempts of one inquiry have in common.
-type inquiryKey struct{ group, term, via uint64 }
+type inquiryKey struct {
+	route     *route
+	term, via uint64
+}
 
 // noteReplyTime follows a rise at once, and a fall over a few dozen replies.
 func (rt *route) noteReplyTime(took time.Duration) {
 	rt.slowest = max(min(took, maxInquiryDelay), rt.slowest-rt.slowest/16)
 }
 
-// inquire is step 1.
+// inquire is steps 1 and 6.
 func (r *Router) inquire() {
 	now := r.lately
 	var order []inquiryKey
-	inquiries := map[inquiryKey]*wire.Call{}
-	for req := range r.attemptsSentBy(now - tick) {
+	due := map[inquiryKey][]*Request{}
+	for req := range r.attemptsIn(r.waiting) {
 		if !r.inquiryIsDue(req, now) {
 			continue
 		}
-		key := inquiryKey{req.route.group, req.namedTerm(), req.via}
-		call := inquiries[key]
-		if call == nil {
-			call = &wire.Call{Id: r.pingID, Caller: r.pingID, Kind: wire.Call_INQUIRY, Group: key.group, Term: key.term, Forward: req.forwarded}
-			inquiries[key] = call
+		key := inquiryKey{req.route, req.namedTerm(), req.via}
+		if due[key] == nil {
 			order = append(order, key)
 		}
-		if len(call.AskedIds) < maxAsked {
+		if len(due[key]) < maxAsked {
+			due[key] = append(due[key], req)
+		}
+	}
+	slices.SortStableFunc(order, func(a, b inquiryKey) int { return cmp.Compare(a.route.askedAt, b.route.askedAt) })
+	for _, key := range order[:min(len(order), inquiriesPerTick)] {
+		call := &wire.Call{Id: r.pingID, Caller: r.pingID, Kind: wire.Call_INQUIRY, Group: key.route.group, Term: key.term, Forward: due[key][0].forwarded}
+		for _, req := range due[key] {
 			call.AskedIds = append(call.AskedIds, (req.id-r.pingID)/idStep)
 			call.AskedSequences = append(call.AskedSequences, req.sequence)
 			req.askedAt = now
 		}
-	}
-	for _, key := range order {
+		key.route.askedAt = now
 		r.counts.Inquiries++
-		r.sendCall(key.via, mesh.Urgent, inquiries[key])
+		r.sendCall(key.via, call)
 	}
 }
 
@@ -112,7 +121,7 @@ func (r *Router) answerInquiry(from uint64, call *wire.Call, w *window) {
 			finding.Ended = append(finding.Ended, call.AskedIds[i])
 		}
 	}
-	r.sendReply(from, mesh.Urgent, &wire.Reply{Id: call.Id, Origin: call.Origin, Group: call.Group, Finding: finding})
+	r.sendReply(from, &wire.Reply{Id: call.Id, Origin: call.Origin, Group: call.Group, Finding: finding})
 }
 
 // noteAnswer ends an attempt whose reply has just been sent. A large reply is given the time to arrive, since a finding would overtake it.
@@ -134,7 +143,7 @@ func (r *Router) receiveFinding(reply *wire.Reply) {
 		// A finding may come twice.
 		if req := r.openAttempt(r.pingID + offset*idStep); req != nil && req.askedAt != 0 && req.lostAt == 0 {
 			r.counts.Copies++
-			r.transmit(req, mesh.OtherPath, now)
+			r.transmit(req, now)
 		}
 	}
 	for _, offset := range reply.Finding.Ended {

@@ -10,14 +10,13 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 func unseen(ids []uint64) *wire.Finding { return &wire.Finding{Unseen: ids} }
 func ended(ids []uint64) *wire.Finding  { return &wire.Finding{Ended: ids} }
 func served([]uint64) *wire.Finding     { return new(wire.Finding) }
 
-// find answers the oldest inquiry, twice, as its two paths do.
+// find answers the oldest inquiry, twice, as a network may.
 func (r *rig) find(node uint64, finding func(ids []uint64) *wire.Finding) {
 	r.t.Helper()
 	m := r.take("inquiry", func(m message) bool { return isInquiry(m) && m.to == node })
@@ -35,7 +34,6 @@ func TestALostCallIsCopiedAndNotInDoubt(t *testing.T) {
 			r.find(2, unseen)
 			again := r.takeAttempt(2)
 			require.True(t, proto.Equal(attempt.call, again.call))
-			require.Equal(t, mesh.OtherPath, again.priority)
 			r.requireNoAttempt()
 		}
 		r.answer(attempt, wire.Reply_OVERLOADED)
@@ -54,12 +52,6 @@ func TestALostReplyPutsARequestInDoubtUntilTheLogAnswers(t *testing.T) {
 	second := r.takeAttempt(2)
 	require.True(t, req.InDoubt)
 	require.Equal(t, wire.Call_WRITE, second.call.Kind, "a start that may be stored must not be shed")
-
-	require.Equal(t, mesh.Urgent, second.priority)
-	r.router.ReceiveCall(3, proto.CloneOf(second.call))
-	r.takeAttempt(self).serve(new(wire.Reply))
-	r.clock.Advance(0)
-	require.Equal(t, mesh.Urgent, r.sent[len(r.sent)-1].priority)
 
 	r.answer(first, wire.Reply_OVERLOADED)
 	require.False(t, req.done, "a late reply says nothing of the second attempt")

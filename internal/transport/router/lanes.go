@@ -97,19 +97,19 @@ func (r *Router) replyToSelf(reply *wire.Reply) {
 }
 
 // sendCall sends the call's id in its shorter form, from which ReceiveCall restores it.
-func (r *Router) sendCall(to uint64, priority mesh.Priority, call *wire.Call) {
+func (r *Router) sendCall(to uint64, call *wire.Call) {
 	id := call.Id
 	if call.Caller != 0 {
 		call.Id = (id - call.Caller) / idStep
 	}
-	r.Transport.SendTo(to, mesh.ToStripe(r.ShardMap().Stripe(call.Group)), mesh.Call, priority, call)
+	r.Transport.SendTo(to, mesh.ToStripe(r.ShardMap().Stripe(call.Group)), mesh.Call, mesh.Batched, call)
 	call.Id = id
 }
 
-func (r *Router) sendReply(to uint64, priority mesh.Priority, reply *wire.Reply) {
+func (r *Router) sendReply(to uint64, reply *wire.Reply) {
 	id := laneOf(reply.Id)
 	if reply.Origin != 0 {
 		id = 0 // The node that passes it on may have fewer lanes than the caller.
 	}
-	r.Transport.SendTo(to, mesh.ToLane(id), mesh.Reply, priority, reply)
+	r.Transport.SendTo(to, mesh.ToLane(id), mesh.Reply, mesh.Batched, reply)
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -20,13 +21,24 @@ import (
 // replacedWithin is how long a former leader that is in touch has to answer. Its refusal would spare the request the doubt.
 const replacedWithin = 10 * tick
 
-// attemptsSentBy yields the open attempts that were made no later than t.
-func (r *Router) attemptsSentBy(t time.Duration) iter.Seq[*Request] {
+// attemptsIn yields those of some attempts that are still open.
+func (r *Router) attemptsIn(ids []uint64) iter.Seq[*Request] {
+	return func(yield func(*Request) bool) {
+		for _, id := range ids {
+			if req := r.openAttempt(id); req != nil && !yield(req) {
+				return
+			}
+		}
+	}
+}
+
+// youngAttempts yields the open ones that are not in Router.waiting.
+func (r *Router) youngAttempts() iter.Seq[*Request] {
 	return func(yield func(*Request) bool) {
 		// An attempt that is added meanwhile may move the table.
-		for at := range len(r.attempts) {
-			if req := r.attempts[at]; req != nil && (req.sentAt > t || !yield(req)) {
-				return // The rest are younger still.
+		for at, end := int((r.youngID-r.firstID)/idStep), len(r.attempts); at < end; at++ {
+			if req := r.attempts[at]; req != nil && !yield(req) {
+				return
 			}
 		}
 	}
@@ -34,7 +46,17 @@ func (r *Router) attemptsSentBy(t time.Duration) iter.Seq[*Request] {
 
 // reviewAttempts runs at each tick.
 func (r *Router) reviewAttempts() {
-	for req := range r.attemptsSentBy(r.lately - tick) {
+	r.waiting = slices.DeleteFunc(r.waiting, func(id uint64) bool { return r.openAttempt(id) == nil })
+	young := r.firstID + idStep*uint64(len(r.attempts))
+	for req := range r.youngAttempts() {
+		if req.sentAt > r.lately-tick {
+			young = req.id // The rest are younger still.
+			break
+		}
+		r.waiting = append(r.waiting, req.id)
+	}
+	r.youngID = young
+	for req := range r.attemptsIn(r.waiting) {
 		r.review(req, r.lately)
 	}
 	ended := 0
@@ -43,6 +65,7 @@ func (r *Router) reviewAttempts() {
 	}
 	r.attempts = r.attempts[ended:]
 	r.firstID += idStep * uint64(ended)
+	r.youngID = max(r.youngID, r.firstID)
 }
 
 // reviewStranded follows the finding of a route's leader, so that no request waits for the next tick.
@@ -52,9 +75,11 @@ func (r *Router) reviewStranded(route *route) {
 	}
 	route.hasStranded = false
 	now := r.Runtime.Now()
-	for req := range r.attemptsSentBy(now) {
-		if req.route == route {
-			r.review(req, now)
+	for _, attempts := range [...]iter.Seq[*Request]{r.attemptsIn(r.waiting), r.youngAttempts()} {
+		for req := range attempts {
+			if req.route == route {
+				r.review(req, now)
+			}
 		}
 	}
 }
@@ -73,7 +98,7 @@ func (r *Router) turnAway(from uint64, req *Request, reply *wire.Reply) {
 func (r *Router) review(req *Request, now time.Duration) {
 	route := req.route
 	late := r.isLate(req.via)
-	if late || now-req.sentAt > checkRouteAfter {
+	if late || now-max(req.sentAt, route.heardAt) > checkRouteAfter {
 		r.checkRoute(route)
 	}
 	if req.forwarded && !req.turnedAway && now-max(req.copiedAt, route.foundAt) > longSilence {

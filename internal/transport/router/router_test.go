@@ -55,12 +55,11 @@ type rig struct {
 
 // A message is a call or a reply. A call to this node's own replicas has serve set.
 type message struct {
-	to       uint64
-	target   mesh.Target
-	priority mesh.Priority
-	call     *wire.Call
-	reply    *wire.Reply
-	serve    func(*wire.Reply)
+	to     uint64
+	target mesh.Target
+	call   *wire.Call
+	reply  *wire.Reply
+	serve  func(*wire.Reply)
 }
 
 func newRig(t *testing.T) *rig {
@@ -81,14 +80,14 @@ func (r *rig) newRouter(lanes *Lanes, id lane.ID, l loop.Loop) *Router {
 	})
 }
 
-func (r *rig) SendTo(to uint64, target mesh.Target, _ mesh.Kind, priority mesh.Priority, msg mesh.Message) {
+func (r *rig) SendTo(to uint64, target mesh.Target, _ mesh.Kind, _ mesh.Priority, msg mesh.Message) {
 	call, _ := msg.(*wire.Call)
 	reply, _ := msg.(*wire.Reply)
 	call = proto.CloneOf(call)
 	if call.GetCaller() != 0 {
 		call.Id = call.Caller + call.Id*idStep
 	}
-	r.sent = append(r.sent, message{to: to, target: target, priority: priority, call: call, reply: proto.CloneOf(reply)})
+	r.sent = append(r.sent, message{to: to, target: target, call: call, reply: proto.CloneOf(reply)})
 }
 
 func (r *rig) Serve(call *wire.Call, reply func(*wire.Reply)) {
