@@ -411,10 +411,8 @@ type Call struct {
 	AskedSequences []uint64 `protobuf:"varint,11,rep,packed,name=asked_sequences,json=askedSequences,proto3" json:"asked_sequences,omitempty"`
 	// The body is a command that another shard may answer. The receiver adds the attempt to it.
 	TakesDirectReply bool `protobuf:"varint,12,opt,name=takes_direct_reply,json=takesDirectReply,proto3" json:"takes_direct_reply,omitempty"`
-	// The reply to an earlier attempt did not arrive, so this one's is to take both paths.
-	MissedReply   bool `protobuf:"varint,13,opt,name=missed_reply,json=missedReply,proto3" json:"missed_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -527,13 +525,6 @@ func (x *Call) GetAskedSequences() []uint64 {
 func (x *Call) GetTakesDirectReply() bool {
 	if x != nil {
 		return x.TakesDirectReply
-	}
-	return false
-}
-
-func (x *Call) GetMissedReply() bool {
-	if x != nil {
-		return x.MissedReply
 	}
 	return false
 }
@@ -3113,7 +3104,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x8e\x04\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xeb\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -3127,8 +3118,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\tasked_ids\x18\n" +
 	" \x03(\x04R\baskedIds\x12'\n" +
 	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\x12,\n" +
-	"\x12takes_direct_reply\x18\f \x01(\bR\x10takesDirectReply\x12!\n" +
-	"\fmissed_reply\x18\r \x01(\bR\vmissedReply\"\x89\x01\n" +
+	"\x12takes_direct_reply\x18\f \x01(\bR\x10takesDirectReply\"\x89\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +

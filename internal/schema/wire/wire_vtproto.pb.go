@@ -52,16 +52,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MissedReply {
-		i--
-		if m.MissedReply {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
-	}
 	if m.TakesDirectReply {
 		i--
 		if m.TakesDirectReply {
@@ -2523,9 +2513,6 @@ func (m *Call) SizeVT() (n int) {
 	if m.TakesDirectReply {
 		n += 2
 	}
-	if m.MissedReply {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3823,26 +3810,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesDirectReply = bool(v != 0)
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissedReply", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MissedReply = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
