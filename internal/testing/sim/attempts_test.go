@@ -124,6 +124,51 @@ func TestTheRefusalOfARestartedLeaderIsNotFinal(t *testing.T) {
 	})
 }
 
+// One start is stored and one is refused, and both replies are lost. The disks have no room when they are tried again.
+func TestAStartInDoubtIsStillAdmittedOrTrulyRefused(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 6), func(w *world) {
+			w.startWaiters()
+			w.sleep(6 * time.Second)
+			defer w.logFault(record.Flood, "", nil, nil)()
+			shard := w.groups()[1]
+			caller := w.others(shard.nodes...)[0]
+			start := func(want int) {
+				r := w.namelessWaiter()
+				r.BusinessID = w.boxWhere(func(g group) bool { return g.id == shard.id })
+				c := w.call(caller, r)
+				w.must(c.Status == want, "a start got %s instead of %d", c.Exchange, want)
+			}
+			setScarce := func(scarce bool) {
+				for _, n := range shard.nodes {
+					n.space.scarce = scarce
+				}
+			}
+			start(http.StatusOK)
+			heal := w.cut(w.others(caller), []*node{caller})
+			w.meanwhile(0, func() { start(http.StatusOK) })
+			w.sleep(100 * time.Millisecond)
+			setScarce(true)
+			w.sleep(1500 * time.Millisecond)
+			heal()
+			w.must(w.eventually(time.Minute, w.storyTasks.idle), "a start never ended")
+
+			w.sleep(2 * time.Second)
+			start(http.StatusServiceUnavailable) // This leaves the route fresh, so that the next needs no ping.
+			w.sleep(200 * time.Millisecond)
+			givenUp := w.routerCounts().GivenUp
+			heal = w.cut(w.others(caller), []*node{caller})
+			w.meanwhile(0, func() { start(http.StatusServiceUnavailable) })
+			w.sleep(100 * time.Millisecond)
+			heal()
+			w.must(w.eventually(time.Minute, w.storyTasks.idle), "a start never ended")
+			w.must(w.routerCounts().GivenUp > givenUp, "the test needs a start in doubt")
+			setScarce(false)
+		})
+	})
+}
+
 func TestCallsThatOvertakeEachOtherNeedNoSecondAttempt(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {

@@ -72,7 +72,7 @@ func withSlowLinks(p plan) plan {
 	return p
 }
 
-// Every shard keeps a quick majority, but some frames have a slow relay on both of their paths.
+// Every shard keeps a quick majority, but some calls have no way round the slow relays.
 func TestSeveralSlowRelaysBreakNoBoundOnTime(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
