@@ -128,12 +128,12 @@ func (p *possibleRepeat) lookedUp(to router.Address, refusal, found *api.Respons
 	}
 }
 
-// settleDoubt follows the refusal of a start of which an earlier attempt may be stored. If such starts were exempt from
+// resolveInDoubt follows the refusal of a start of which an earlier attempt may be stored. If such starts were exempt from
 // admission, a shard would take on the more the later it answers, and the more often its lead moves.
 //
-// A look-up that finds nothing settles the doubt, as a reply of DONE would. Each earlier attempt had ended, or named a
+// A look-up that finds nothing makes the refusal final, as a reply of DONE would. Each earlier attempt had ended, or named a
 // term that was over. The look-up is a linearizable read that begins later, so it sees each of them that will ever be committed.
-func (c *call) settleDoubt(reason string) {
+func (c *call) resolveInDoubt(reason string) {
 	lookUp := lookUpOf(c.Body, c.processID, c.Deadline)
 	lookUp.Done = func(reply *wire.Reply) {
 		switch found := reply.GetResponse(); {
