@@ -188,3 +188,47 @@ func TestAFollowerThatIsFarBehindGoesOnTakingWriteSets(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 }
+
+// A machine that is short of time also reads its links late, and now and then not at all.
+func TestASlowFollowerTakesWriteSetsThoughTheyComeLate(t *testing.T) {
+	t.Parallel()
+	short.Skip(t)
+	for name, hinder := range map[string]func(w *world, slow *node){
+		"late links":   func(w *world, slow *node) { slow.lag = w.between(200*time.Millisecond, 900*time.Millisecond) },
+		"late answers": func(w *world, slow *node) {
+			lag := w.between(400*time.Millisecond, 1200*time.Millisecond)
+			w.eachLink([]*node{slow}, w.others(slow), func(l *link) { l.lag = lag })
+		},
+		"short stalls": func(w *world, slow *node) { w.pause(slow, 800*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := parcelPlan(3)
+			p.workPerRowByte = 1
+			w := simulate(t, p, logs(), func(w *world) {
+				const lasting = 40 * time.Second
+				w.awaitReady()
+				w.deploy(sketched("parcel", parcelSketch))
+				slow := w.nodes[2]
+				via := w.others(slow)
+				defer w.logFault(record.Flood, "a slow machine", nil, nil)()
+				slow.slowdown = 10
+				end := w.now + lasting + 15*time.Second
+				w.spawn(func() {
+					for ; w.now < end; w.sleep(2 * time.Second) {
+						hinder(w, slow)
+					}
+					slow.lag = 0
+					w.eachLink([]*node{slow}, w.others(slow), func(l *link) { l.lag = 0 })
+				})
+				w.offerParcels(via, slow, parcelCapacity, 15*time.Second)
+				var sent *parcels
+				share := slow.writeSetShare(func() { sent = w.offerParcels(via, slow, parcelCapacity, lasting) })
+				t.Logf("it took rows for %.2f of its entries, and was %s behind; %d starts were accepted and %d refused", share, sent.backlog, len(sent.accepted), sent.refused)
+				w.must(share > 0.9, "it took rows for %.2f of its entries", share)
+				w.must(w.eventually(time.Minute, slow.ready), "%s does not catch up", slow)
+			})
+			require.Empty(t, w.failures)
+		})
+	}
+}
