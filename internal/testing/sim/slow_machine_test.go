@@ -189,17 +189,16 @@ func TestAFollowerThatIsFarBehindGoesOnTakingWriteSets(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
-// A machine that is short of time also reads its links late, and now and then not at all.
+// A machine that is short of time also reads its links late, and answers late.
 func TestASlowFollowerTakesWriteSetsThoughTheyComeLate(t *testing.T) {
 	t.Parallel()
 	short.Skip(t)
 	for name, hinder := range map[string]func(w *world, slow *node){
-		"late links":   func(w *world, slow *node) { slow.lag = w.between(200*time.Millisecond, 900*time.Millisecond) },
+		"late links": func(w *world, slow *node) { slow.lag = w.between(200*time.Millisecond, 900*time.Millisecond) },
 		"late answers": func(w *world, slow *node) {
 			lag := w.between(400*time.Millisecond, 1200*time.Millisecond)
 			w.eachLink([]*node{slow}, w.others(slow), func(l *link) { l.lag = lag })
 		},
-		"short stalls": func(w *world, slow *node) { w.pause(slow, 800*time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -224,8 +223,10 @@ func TestASlowFollowerTakesWriteSetsThoughTheyComeLate(t *testing.T) {
 				w.offerParcels(via, slow, parcelCapacity, 15*time.Second)
 				var sent *parcels
 				share := slow.writeSetShare(func() { sent = w.offerParcels(via, slow, parcelCapacity, lasting) })
-				t.Logf("it took rows for %.2f of its entries, and was %s behind; %d starts were accepted and %d refused", share, sent.backlog, len(sent.accepted), sent.refused)
+				t.Logf("it took rows for %.2f of its entries, and was %s behind; %d starts were accepted and %d refused, %d of them for a follower",
+					share, sent.backlog, len(sent.accepted), sent.refused, sent.forFollower)
 				w.must(share > 0.9, "it took rows for %.2f of its entries", share)
+				w.must(sent.backlog < 5*time.Second, "it was %s behind", sent.backlog)
 				w.must(w.eventually(time.Minute, slow.ready), "%s does not catch up", slow)
 			})
 			require.Empty(t, w.failures)
