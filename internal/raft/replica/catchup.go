@@ -129,9 +129,7 @@ func (rn *raftNode) roundTo(follower uint64) time.Duration {
 }
 
 // isStarved reports whether a follower is short of CPU time. Its acknowledgements then say nothing about its link.
-func (rn *raftNode) isStarved(follower uint64) bool {
-	return rn.peerConditions[follower].HeldUp > 0.5 || rn.peerTraits[follower]&isShortOfTime != 0
-}
+func (rn *raftNode) isStarved(follower uint64) bool { return rn.peerConditions[follower].HeldUp > 0.5 }
 
 // A logPace belongs to one term of a leader. It counts the bytes of the node's whole log.
 type logPace struct {
