@@ -687,10 +687,12 @@ type Member struct {
 	Arbiter     Member_Arbiter `protobuf:"varint,410,opt,name=arbiter,proto3,enum=millrace.record.v1.Member_Arbiter" json:"arbiter,omitempty"`
 	// Its zone is the one that the operator wants the leaders in.
 	InLeaderZone bool `protobuf:"varint,11,opt,name=in_leader_zone,json=inLeaderZone,proto3" json:"in_leader_zone,omitempty"`
+	// The work that each of its cores did in a second before it first joined, or zero; see catalog/weigh.go.
+	FirstTrial uint32 `protobuf:"varint,401,opt,name=first_trial,json=firstTrial,proto3" json:"first_trial,omitempty"`
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
-	// How fast its cores have lastingly been, in percent of the mean. Zero stands for 100; see catalog/weigh.go.
+	// How fast its cores are, in percent of the mean. Zero stands for 100; see catalog/weigh.go.
 	Speed uint32 `protobuf:"varint,400,opt,name=speed,proto3" json:"speed,omitempty"`
 	// The node is to hold no replicas: draining because an operator said so, or gone because it
 	// has been silent for the whole grace period.
@@ -819,6 +821,13 @@ func (x *Member) GetInLeaderZone() bool {
 		return x.InLeaderZone
 	}
 	return false
+}
+
+func (x *Member) GetFirstTrial() uint32 {
+	if x != nil {
+		return x.FirstTrial
+	}
+	return 0
 }
 
 func (x *Member) GetCell() uint32 {
@@ -2140,7 +2149,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
 	"\tasked_for\x18\b \x01(\x03R\baskedFor\x12\x1a\n" +
-	"\bpromoted\x18\t \x01(\bR\bpromoted\"\xb6\x04\n" +
+	"\bpromoted\x18\t \x01(\bR\bpromoted\"\xd8\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2155,7 +2164,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"first_disk\x18_ \x01(\x06R\tfirstDisk\x12\"\n" +
 	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12=\n" +
 	"\aarbiter\x18\x9a\x03 \x01(\x0e2\".millrace.record.v1.Member.ArbiterR\aarbiter\x12$\n" +
-	"\x0ein_leader_zone\x18\v \x01(\bR\finLeaderZone\x12\x12\n" +
+	"\x0ein_leader_zone\x18\v \x01(\bR\finLeaderZone\x12 \n" +
+	"\vfirst_trial\x18\x91\x03 \x01(\rR\n" +
+	"firstTrial\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x15\n" +
 	"\x05speed\x18\x90\x03 \x01(\rR\x05speed\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +

@@ -706,6 +706,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.FirstTrial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTrial))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Speed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Speed))
 		i--
@@ -2420,6 +2427,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Speed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Speed))
+	}
+	if m.FirstTrial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstTrial))
 	}
 	if m.Arbiter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Arbiter))
@@ -4990,6 +5000,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Speed |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTrial", wireType)
+			}
+			m.FirstTrial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTrial |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
