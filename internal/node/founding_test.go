@@ -11,6 +11,6 @@ func TestOnlyANodeOnLoopbackFoundsAClusterWithoutAnOrder(t *testing.T) {
 		"127.0.0.1:7400": false, "localhost:7400": false, "[::1]:7400": false, ":7400": true, "0.0.0.0:7400": true, "kestrel-1:7400": true,
 	} {
 		c := Config{PeerListen: address}
-		require.Equal(t, needsOrder, c.reachableByOtherMachines(), address)
+		require.Equal(t, needsOrder, c.ReachableByOtherMachines(), address)
 	}
 }

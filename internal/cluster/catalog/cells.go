@@ -27,10 +27,10 @@ func sortByFailureDomain(nodes []*record.Member) []*record.Member {
 	})
 }
 
-// formCells divides nodes into cells, and keeps those of one size together where it can.
+// formCells divides nodes into cells, and keeps those of one size together where it can. It mixes quick nodes with slow ones.
 func (p *placer) formCells(nodes []*record.Member) (cells []cell) {
 	for _, class := range p.sizeClasses(nodes) {
-		cells = append(cells, dealCells(class)...)
+		cells = append(cells, p.mixSpeeds(dealCells(class))...)
 	}
 	return cells
 }
@@ -84,6 +84,12 @@ func cellsOf(nodes []*record.Member) (cells []cell, unassigned []*record.Member)
 // right size. It changes as few as it can, since each change moves data.
 func (m *Map) regroup() (changed []*record.Member) {
 	active := m.active()
+	for i, node := range active {
+		if isNew(node) {
+			active[i] = proto.CloneOf(node)
+		}
+	}
+	weighNewcomers(active)
 	p := newPlacer(active)
 	cells, unassigned := cellsOf(active)
 	cells, unassigned = p.refill(cells, unassigned)

@@ -70,6 +70,8 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 	listing.Gone = false
 	if known == nil {
 		listing.Id = uint64(len(m.Members) + 1)
+	} else {
+		listing.FirstTrial = known.FirstTrial
 	}
 	return listing
 }

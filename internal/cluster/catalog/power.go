@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -18,7 +19,15 @@ const (
 	leastLead = 0.2
 )
 
-func speedOf(node *record.Member) uint32 { return cmp.Or(node.Speed, usualSpeed) }
+func speedOf(node *record.Member) uint32 { return cmp.Or(node.GetSpeed(), usualSpeed) }
+
+// isFarSlower reports whether a node had better only follow beside another.
+func isFarSlower(node, other *record.Member) bool { return 2*speedOf(node) < speedOf(other) }
+
+func (m *Map) isFarSlower(node uint64, replicas []uint64) bool {
+	isRival := func(id uint64) bool { return id != node && !isFarSlower(m.Member(node), m.Member(id)) }
+	return len(replicas) > 1 && !slices.ContainsFunc(replicas, isRival)
+}
 
 // powerOf returns how many cores of the usual speed a node is worth to a cell of some weight. Spare cores make up for slow ones, and no more.
 func powerOf(node *record.Member, weight int) float64 {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -11,18 +10,23 @@ import (
 )
 
 // Machines of one size differ in speed, and with equal shares the slowest would set the capacity of the whole cluster.
-// So a member has a speed, and a cell gets slots in proportion to its power. Weighing changes only the
-// members' speeds and cells. The planner then moves the shards, as it does after a join.
+// So a member has a speed, and a cell gets slots in proportion to its power.
 //
-// Moves cost copying, and splits are permanent. So the cluster is weighed only if that should raise its capacity by
-// leastGain. Then all that is worth changing is changed at once, since each step on the way would split shards of its own.
+// A node's first speed comes from a trial before it joins. It holds no data then, so it costs nothing to put quick and slow
+// nodes in each new cell, and to give each its share.
+//
+// Later weighings change only the members' speeds, and the planner then moves the shards as it does after a join. Moves cost
+// copying, and splits are permanent. So they happen only if that should raise the capacity by leastGain. All speeds are then
+// changed at once, since each step on the way would split shards of its own.
 
 const (
 	// These bounds keep a wild figure from emptying or flooding a cell.
 	lowestSpeed, highestSpeed = 10, 400
 	leastGain                 = 1.15
-	// leastSwapGain is what a swap of two nodes must add to the power of their two cells.
-	leastSwapGain = 1.05
+	// trialNoise is the factor by which the first trials of equal machines may differ from their mean.
+	trialNoise = 1.25
+	// fewestWeighed make two cells. In one, all nodes hold the same.
+	fewestWeighed = 2 * replicasPerGroup
 )
 
 // A Speed is what has been measured of a node's cores for some time, as a share of the cluster's mean.
@@ -35,25 +39,22 @@ func percent(speed float64) uint32 {
 	return uint32(min(max(lowestSpeed, math.Round(usualSpeed*speed)), highestSpeed))
 }
 
-// Weighable returns the nodes whose speeds matter. There are none in a cluster of one cell, where all nodes hold the same.
+// Weighable returns the nodes whose speeds matter.
 func (m *Map) Weighable() []uint64 {
-	if active := m.active(); len(active) >= 2*replicasPerGroup {
+	if active := m.active(); len(active) >= fewestWeighed {
 		return replicaSet(active).ids()
 	}
 	return nil
 }
 
-// Weigh returns the change that adapts the cells and their shares to the speeds of some nodes, and the factor by which
+// Weigh returns the change that adapts the cells' shares to the speeds of some nodes, and the factor by which
 // that should raise the capacity. The change is nil if the gain is small, or the cluster is still changing its shape.
-// Other nodes keep their speeds, and their cells stay as they are.
+// Other nodes keep their speeds.
 func (m *Map) Weigh(measured map[uint64]Speed) (change *record.Change, gain float64) {
 	if len(m.Weighable()) == 0 || m.HandsOver() || !m.Settled() {
 		return nil, 1
 	}
-	active := m.active()
-	p := newPlacer(active)
-	cells, _ := cellsOf(active)
-	isMeasured := func(node *record.Member) bool { _, ok := measured[node.Id]; return ok }
+	cells, _ := cellsOf(m.active())
 
 	// The gain is judged by the speeds that are nearest to the recorded ones and still agree with the measurements.
 	proven := withSpeeds(cells, measured, func(recorded uint32, s Speed) uint32 { return min(max(recorded, percent(s.Low)), percent(s.High)) })
@@ -61,7 +62,6 @@ func (m *Map) Weigh(measured map[uint64]Speed) (change *record.Change, gain floa
 	for i, c := range cells {
 		worst = min(worst, proven[i].power()/c.power())
 	}
-	p.sortBySpeed(proven, isMeasured)
 	gain = totalPower(proven...) / (worst * totalPower(cells...))
 	if gain < leastGain {
 		return nil, gain
@@ -73,7 +73,6 @@ func (m *Map) Weigh(measured map[uint64]Speed) (change *record.Change, gain floa
 		}
 		return percent(s.Usual)
 	})
-	p.sortBySpeed(next, isMeasured)
 	change = new(record.Change)
 	for _, node := range slices.Concat(next...) {
 		if !proto.Equal(node, m.Member(node.Id)) {
@@ -98,47 +97,71 @@ func withSpeeds(cells []cell, measured map[uint64]Speed, choose func(recorded ui
 	return copies
 }
 
-// sortBySpeed swaps nodes between cells until no swap is worth its copying. The weakest cells choose first. Each swap raises
-// the total power, so this ends.
-func (p *placer) sortBySpeed(cells []cell, mayMove func(*record.Member) bool) {
-	cells = slices.DeleteFunc(slices.Clone(cells), func(c cell) bool {
-		return slices.ContainsFunc(c, func(node *record.Member) bool { return !mayMove(node) })
-	})
-	for swapped := true; swapped; {
-		swapped = false
-		slices.SortStableFunc(cells, func(a, b cell) int { return cmp.Compare(a.power(), b.power()) })
-		for i, c := range cells {
-			if node, other := p.bestSwap(c, cells[i+1:]); node != nil {
-				(*node).Cell, (*other).Cell = (*other).Cell, (*node).Cell
-				*node, *other = *other, *node
-				swapped = true
-			}
+// weighNewcomers sets the speeds of the nodes that have no cell yet, by their first trials, unless all are about as quick as usual.
+func weighNewcomers(nodes []*record.Member) {
+	tried := slices.DeleteFunc(slices.Clone(nodes), func(node *record.Member) bool { return node.FirstTrial == 0 })
+	standard := slices.DeleteFunc(slices.Clone(tried), isNew)
+	if len(standard) == 0 {
+		standard = tried
+	}
+	var speeds, trials float64
+	for _, node := range standard {
+		speeds += float64(speedOf(node)) / usualSpeed
+		trials += float64(node.FirstTrial)
+	}
+	speed := func(node *record.Member) float64 { return float64(node.FirstTrial) * speeds / trials }
+	newcomers := slices.DeleteFunc(tried, func(node *record.Member) bool { return !isNew(node) })
+	differs := func(node *record.Member) bool { return max(speed(node), 1/speed(node)) > trialNoise }
+	if len(nodes) >= fewestWeighed && slices.ContainsFunc(newcomers, differs) {
+		for _, node := range newcomers {
+			node.Speed = percent(speed(node))
 		}
 	}
 }
 
-// bestSwap returns a place in a cell and one in another, whose nodes gain most by changing places, or nil. No swap crowds
-// a machine or a zone more than before.
-func (p *placer) bestSwap(a cell, others []cell) (node, other **record.Member) {
-	best := 0.0
-	for _, b := range others {
-		before := totalPower(a, b)
-		crowdingOfA := p.crowding(a)
-		crowdingOfB := p.crowding(b)
-		for i := range a {
-			for j := range b {
-				a[i], b[j] = b[j], a[i]
-				after := totalPower(a, b)
-				if after-before > best && after >= leastSwapGain*before && p.crowding(a) <= crowdingOfA && p.crowding(b) <= crowdingOfB {
-					best = after - before
-					node = &a[i]
-					other = &b[j]
-				}
-				a[i], b[j] = b[j], a[i]
+// mixSpeeds swaps nodes between new cells until their mean speeds are as even as single swaps can make them. A commit then seldom
+// waits for a slow node, and an error in one trial changes little.
+func (p *placer) mixSpeeds(cells []cell) []cell {
+	for swapped := true; swapped; {
+		swapped = false
+		for i, a := range cells {
+			for _, b := range cells[i+1:] {
+				swapped = p.evenOutSpeeds(a, b) || swapped
 			}
 		}
 	}
-	return node, other
+	for i, c := range cells {
+		cells[i] = sortByFailureDomain(c)
+	}
+	return cells
+}
+
+// evenOutSpeeds makes the first swap that brings two cells nearer to each other, and crowds no machine or zone more than before.
+// It lowers the sum of the squares of the cells' mean speeds, counted once for each node, so the swaps end.
+func (p *placer) evenOutSpeeds(a, b cell) (swapped bool) {
+	sumOfA, sumOfB := a.summedSpeed(), b.summedSpeed()
+	squares := func(gain int) int { return (sumOfA+gain)*(sumOfA+gain)*len(b) + (sumOfB-gain)*(sumOfB-gain)*len(a) }
+	for i := range a {
+		for j := range b {
+			if weightOf(a[i]) != weightOf(b[j]) || squares(int(speedOf(b[j]))-int(speedOf(a[i]))) >= squares(0) {
+				continue
+			}
+			crowdingOfA, crowdingOfB := p.crowding(a), p.crowding(b)
+			a[i], b[j] = b[j], a[i]
+			if p.crowding(a) <= crowdingOfA && p.crowding(b) <= crowdingOfB {
+				return true
+			}
+			a[i], b[j] = b[j], a[i]
+		}
+	}
+	return false
+}
+
+func (c cell) summedSpeed() (sum int) {
+	for _, node := range c {
+		sum += int(speedOf(node))
+	}
+	return sum
 }
 
 // crowding is zero for a cell in which no machine or zone has more than its share.

@@ -12,6 +12,8 @@ const trialsPerRound = 6
 type Meter struct {
 	// Try runs a trial, and returns the work that a core does in a second. It takes some milliseconds.
 	Try func() float64
+	// TryAll is a longer trial on all cores at once, for a node that has nothing else to do yet.
+	TryAll func() float64
 	// Busy returns for how long the node has had work since its start, as the mean over its cores.
 	Busy func() time.Duration
 }

@@ -3,6 +3,9 @@ package machine
 import (
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // TrySpeed keeps a thread busy for a moment, and returns how much work each of the process's cores does in a second. The
@@ -11,6 +14,25 @@ import (
 func TrySpeed(cores int) float64 {
 	share, speed := tryCore(cores)
 	return min(share, quotaShare(os.DirFS("/"), cores)) * speed
+}
+
+// TryAllCores keeps all of an idle process's cores busy for a second, and returns how much work each did.
+func TryAllCores(cores int) float64 {
+	const lasting = time.Second
+	began := time.Now()
+	var tasks atomic.Int64
+	var workers sync.WaitGroup
+	for range cores {
+		workers.Go(func() {
+			var work trialWork
+			for time.Since(began) < lasting {
+				work.doTask()
+			}
+			tasks.Add(int64(work.tasks))
+		})
+	}
+	workers.Wait()
+	return float64(tasks.Load()) / time.Since(began).Seconds() / float64(cores)
 }
 
 // trialWork is sorting. Like the engine's work, that has many branches and needs no special instructions.

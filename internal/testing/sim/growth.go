@@ -44,6 +44,7 @@ func drawWeighingPlan(seed uint64) plan {
 	p.joinList = 3
 	p.cores = 1
 	p.weighEvery = 300 * time.Millisecond
+	p.firstSpeeds = []float64{1, 0.4, 1.3, 1, 0.7, 1, 1, 1.4, 1, 0.5}[:seed%2*10]
 	p.deck = append(p.deck, slices.Repeat([]fault{{6, (*world).changeSpeed}}, len(p.deck))...)
 	return p
 }

@@ -47,6 +47,8 @@ type plan struct {
 	onlyArbitrates string
 	// weighEvery is the length of a round in which the machines' speeds are measured, or zero.
 	weighEvery time.Duration
+	// firstSpeeds has those with which the first machines begin.
+	firstSpeeds []float64
 
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS

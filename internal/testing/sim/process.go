@@ -80,6 +80,11 @@ func (p *process) slowness() float64 { return float64(1+p.neighbours) * cmp.Or(p
 // trySpeed is wrong by up to a quarter, either way.
 func (p *process) trySpeed() float64 { return (0.75 + p.rand.Float64()/2) / p.slowness() }
 
+// tryAllCores is wrong by up to a tenth.
+func (p *process) tryAllCores() float64 {
+	return 1000 * (0.9 + p.world.rand.Float64()/5) / p.slowness()
+}
+
 func (p *process) busy() time.Duration {
 	now := p.Now()
 	p.busyTime += time.Duration(p.node.seemsBusy * float64(now-p.busyAt))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,27 @@ func TestWeighedCellsCarryMore(t *testing.T) {
 		t.Parallel()
 		require.Less(t, refusedShare(t, 2*time.Second), 0.005)
 	})
+}
+
+func TestAClusterIsFoundedForTheSpeedsOfItsMachines(t *testing.T) {
+	t.Parallel()
+	short.Skip(t)
+	const load = 33
+	p := parcelPlan(len(spreadOfSpeeds))
+	p.weighEvery = time.Minute
+	for _, i := range rand.New(rand.NewPCG(p.seed, 0)).Perm(p.size) {
+		p.firstSpeeds = append(p.firstSpeeds, spreadOfSpeeds[i])
+	}
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("parcel", parcelSketch))
+		defer w.logFault(verified.Flood, "machines of unequal speed", nil, nil)()
+		w.offerParcels(w.nodes, w.nodes[0], load, 5*time.Second)
+		sent := w.offerParcels(w.nodes, w.nodes[0], load, 15*time.Second)
+		w.must(200*sent.refused < len(sent.accepted), "%d starts were accepted and %d refused", len(sent.accepted), sent.refused)
+		w.must(w.catalog().LastGroup <= uint64(p.size), "shards have moved")
+	})
+	require.Empty(t, w.failures)
 }
 
 func TestSeedsWithWeighing(t *testing.T) {
