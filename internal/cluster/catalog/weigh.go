@@ -139,14 +139,16 @@ func (p *placer) mixSpeeds(cells []cell) []cell {
 // evenOutSpeeds makes the first swap that brings two cells nearer to each other, and crowds no machine or zone more than before.
 // It lowers the sum of the squares of the cells' mean speeds, counted once for each node, so the swaps end.
 func (p *placer) evenOutSpeeds(a, b cell) (swapped bool) {
-	sumOfA, sumOfB := a.summedSpeed(), b.summedSpeed()
+	sumOfA := a.summedSpeed()
+	sumOfB := b.summedSpeed()
 	squares := func(gain int) int { return (sumOfA+gain)*(sumOfA+gain)*len(b) + (sumOfB-gain)*(sumOfB-gain)*len(a) }
 	for i := range a {
 		for j := range b {
 			if weightOf(a[i]) != weightOf(b[j]) || squares(int(speedOf(b[j]))-int(speedOf(a[i]))) >= squares(0) {
 				continue
 			}
-			crowdingOfA, crowdingOfB := p.crowding(a), p.crowding(b)
+			crowdingOfA := p.crowding(a)
+			crowdingOfB := p.crowding(b)
 			a[i], b[j] = b[j], a[i]
 			if p.crowding(a) <= crowdingOfA && p.crowding(b) <= crowdingOfB {
 				return true
