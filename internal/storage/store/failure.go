@@ -63,6 +63,7 @@ func (d *disk) watch(o *pebble.Options) {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			d.stop(corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
 		},
+		TableDeleted: func(pebble.TableDeleteInfo) { d.hasDeletedFiles.Store(true) },
 		BackgroundError: func(err error) {
 			d.logger.Warn("store: background work failed", "dir", d.dir, "error", err)
 			d.compactions.pause()

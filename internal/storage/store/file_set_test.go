@@ -100,13 +100,28 @@ func TestMissesSeldomSearchAFileOnceFiltersOutgrowTheirBudget(t *testing.T) {
 		}
 
 		require.NoError(t, s.disk.db.Compact(t.Context(), []byte{plain}, []byte{plain + 1}, false))
-		s.Idle()
 		synctest.Wait()
+		s.Idle()
 		require.Empty(t, s.files.opened)
 		for _, h := range handles {
 			require.Zero(t, h.users.Load(), "a replaced file is still open")
 		}
 		require.Less(t, readAll(t, s), filteredRows/100, "after the files were replaced")
+	})
+}
+
+func TestFilesStayOpenWhileReadsGoOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, vfs.NewMem())
+		interleaved(t, s, 2)
+		readAll(t, s)
+		s.Put(numbered(queue, 1), []byte("row"))
+		checkpoint(t, s)
+		require.NoError(t, s.files.list())
+		s.Idle()
+		require.Len(t, s.files.opened, 2)
+		s.Idle()
+		require.Empty(t, s.files.opened)
 	})
 }
 
