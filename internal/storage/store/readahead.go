@@ -175,9 +175,20 @@ func (s *Store) ReadAhead(keys [][]byte) func() {
 	read := kept.reserve(cold)
 	return func() {
 		_ = files.disk.use(func() error {
-			for i, key := range cold {
-				// A damaged block is left for Get or the scrub to report.
-				_, _ = files.read(levels[i], key, func(value []byte) { kept.fill(key, value, read) })
+			// A damaged block is left for Get or the scrub to report.
+			isRead := func(i int, mode readMode) bool {
+				took, _ := files.read(levels[i], cold[i], mode, func(value []byte) { kept.fill(cold[i], value, read) })
+				return took != leftToDisk
+			}
+			// The disk is asked for all the rows first, so that it mostly has the others once the first has come.
+			var left []int
+			for i := range cold {
+				if len(cold) == 1 || !isRead(i, notWaiting) {
+					left = append(left, i)
+				}
+			}
+			for _, i := range left {
+				isRead(i, waiting)
 			}
 			return nil
 		})

@@ -120,7 +120,7 @@ func (r garbageSearch) estimateGarbage(run [][]byte) uint64 {
 	samples := min(len(run), samplesPerRun)
 	sampled := 0
 	for n := range samples {
-		_, _ = r.files.read(r.levels, run[n*len(run)/samples], func(value []byte) { sampled += len(value) })
+		_, _ = r.files.read(r.levels, run[n*len(run)/samples], waiting, func(value []byte) { sampled += len(value) })
 	}
 	return uint64(sampled * len(run) / samples)
 }
