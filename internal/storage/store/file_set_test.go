@@ -50,7 +50,7 @@ func TestRowsThatAreFoundTakeNoRoomForFilters(t *testing.T) {
 		interleaved(t, s, 2)
 		const inOlderFile, inNewerFile = 100, 102
 		require.NotNil(t, s.Get(numbered(plain, inNewerFile)))
-		require.EqualValues(t, ownCacheBytes/2, s.files.cache.filterBudget.Load())
+		require.EqualValues(t, ownCacheBytes/2, s.files.cache.filters.budget.Load())
 
 		require.NotNil(t, s.Get(numbered(plain, inOlderFile)))
 		files := slices.Concat(s.files.sublevels(plain)...)
@@ -81,16 +81,16 @@ func TestFiltersKeepToTheirBudgetAndGiveItBack(t *testing.T) {
 		require.NoError(t, err)
 		interleaved(t, s, 2)
 		readAll(t, s)
-		require.InDelta(t, budget-filteredRows, cache.filterBudget.Load(), lineBytes)
+		require.InDelta(t, budget-filteredRows, cache.filters.budget.Load(), lineBytes)
 		require.NoError(t, s.Close())
-		require.EqualValues(t, budget, cache.filterBudget.Load())
+		require.EqualValues(t, budget, cache.filters.budget.Load())
 	})
 }
 
 func TestMissesSeldomSearchAFileOnceFiltersOutgrowTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
-		s.files.cache.filterBudget.Store(1)
+		s.files.cache.filters.budget.Store(1)
 		interleaved(t, s, 4)
 		require.Less(t, readAll(t, s), filteredRows/100)
 		require.Len(t, s.files.opened, 4)
@@ -125,30 +125,42 @@ func TestFilesStayOpenWhileReadsGoOn(t *testing.T) {
 	})
 }
 
-func TestTheDeepestFiltersMakeRoomForNewOnes(t *testing.T) {
+func TestTheFiltersInUseTakeTheMemoryOfOthersInAnyStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := open(t, vfs.NewMem())
-		s.files.cache.filterBudget.Store(3 * filteredRows)
-		interleaved(t, s, 1)
-		readAll(t, s)
-		interleaved(t, s, 2)
-		readAll(t, s)
-		files := slices.Concat(s.files.sublevels(plain)...)
-		require.Len(t, files, 3)
-		for _, f := range files {
-			require.Equal(t, f.level > 0, f.filter.Load().sums != nil, "level %d", f.level)
+		const budget = filteredRows * 5 / 2 // for the filters of one store
+		cache := NewCache(2 * budget)
+		defer cache.Close()
+		var stores [2]*Store
+		for i := range stores {
+			s, err := Open(testDir, Options{FS: vfs.NewMem(), Cache: cache})
+			require.NoError(t, err)
+			defer s.Close()
+			interleaved(t, s, 2)
+			stores[i] = s
+		}
+		inMemory := func(s *Store) (count int) {
+			for _, f := range slices.Concat(s.files.sublevels(plain)...) {
+				if f.filter.Load().inMemory() != nil {
+					count++
+				}
+			}
+			return count
+		}
+		for _, busy := range []int{0, 1, 0} {
+			require.Less(t, readAll(t, stores[busy]), filteredRows/100)
+			require.Equal(t, 2, inMemory(stores[busy]))
+			require.Zero(t, inMemory(stores[1-busy]))
+			require.GreaterOrEqual(t, cache.filters.budget.Load(), int64(0))
 		}
 
-		// A miss that the filters settle opens only the file whose filter is paged.
+		// A miss that the filters in memory settle reads no file.
+		s := stores[0]
 		settled := 0
 		for i := range filteredRows - 1 {
-			s.Idle()
-			before := s.DiskReads()
+			s.files.inUse = false
 			require.Nil(t, s.Get(numbered(plain, 2*i+1)))
-			if s.DiskReads() == before {
+			if !s.files.inUse {
 				settled++
-				require.Len(t, s.files.opened, 1)
-				require.Positive(t, s.files.opened[0].level)
 			}
 		}
 		require.Greater(t, settled, filteredRows*99/100)
@@ -159,7 +171,7 @@ func TestAFilterThatIsDamagedAfterItWasPagedHidesNoRow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		s := open(t, fs)
-		s.files.cache.filterBudget.Store(0)
+		s.files.cache.filters.budget.Store(0)
 		interleaved(t, s, 1)
 		readAll(t, s)
 		f := s.files.files[0]

@@ -17,7 +17,7 @@ type filterPage [filterPageBytes]byte
 // A filter is loaded only after a read of its file has found nothing. So a restart loads none, and neither does a file whose
 // rows are always found.
 //
-// One for which there is no memory is paged: it is queried in its file, a page at a time, which the operating system mostly
+// One for which the filterCache has no memory is paged: it is queried in its file, a page at a time, which the operating system mostly
 // has in its cache. The file has one checksum for the whole filter, so those of the pages are made from a copy that has passed it.
 type loadedFilter struct {
 	// whole is nil if it is paged, or if the file has none that can be used. The latter has no sums either.
@@ -25,6 +25,13 @@ type loadedFilter struct {
 	offset int64
 	bytes  int
 	sums   []uint32
+}
+
+func (l *loadedFilter) inMemory() filter {
+	if l == nil {
+		return nil
+	}
+	return l.whole
 }
 
 // mayHave is true also if a page cannot be read or is damaged.
@@ -66,27 +73,14 @@ func (s *fileSet) loadFilter(r *pointReader, f *sortedFile, l *fileLayout) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f.listed && f.filter.CompareAndSwap(nil, loaded) {
-		s.cache.filterBudget.Add(-int64(len(loaded.whole)))
-		s.keepToBudget()
+	if f.listed {
+		s.cache.filters.admit(f, loaded)
 	}
 }
 
-// keepToBudget pages the filters of the deepest levels, until the others fit. Each look-up queries one filter of each level,
-// and the deepest levels are the largest, so that frees the most memory for the fewest reads. It needs mu.
-func (s *fileSet) keepToBudget() {
-	for s.cache.filterBudget.Load() < 0 {
-		var deepest *sortedFile
-		for _, f := range s.files {
-			if loaded := f.filter.Load(); loaded != nil && loaded.whole != nil && (deepest == nil || f.level > deepest.level) {
-				deepest = f.sortedFile
-			}
-		}
-		if deepest == nil {
-			return
-		}
-		loaded := deepest.filter.Load()
-		s.cache.filterBudget.Add(int64(len(loaded.whole)))
-		deepest.filter.Store(loaded.paged())
+// countUse notes that a file's filter has spared a sampled read a search. A paged one may thereby earn its memory.
+func (s *fileSet) countUse(r *pointReader, f *sortedFile, l *fileLayout, loaded *loadedFilter) {
+	if f.uses.Add(1)%usesPerReview == 0 && loaded.sums != nil && s.cache.filters.wouldAdmit(f, loaded.bytes) {
+		s.loadFilter(r, f, l)
 	}
 }

@@ -23,7 +23,7 @@ func TestPointReadsGiveTheLatestRows(t *testing.T) {
 		s := open(t, vfs.NewMem())
 		s.files.cache.indexes = newBlockCache(0)
 		s.files.cache.rows = newBlockCache(0)
-		s.files.cache.filterBudget.Store(int64(seed) * keys)
+		s.files.cache.filters.budget.Store(int64(seed) * keys)
 		want := map[string][]byte{}
 		anyKey := func() []byte { return numbered([]byte{plain, queue}[rng.IntN(2)], rng.IntN(keys)) }
 		var readers sync.WaitGroup
