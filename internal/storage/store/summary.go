@@ -1,10 +1,11 @@
 package store
 
 const (
-	// A table is summarized if at least manyMisses reads since the last checkpoint have looked for a row on the disk,
-	// and it takes at most summarizedBytes there.
+	// A table is summarized if at least manyMisses reads since the last checkpoint have looked for a row on the disk in vain,
+	// and it takes at most summarizedBytes there. Going through bytesPerMiss of it costs about what a summary saves one of them.
 	manyMisses      = 1 << 10
 	summarizedBytes = 2 << 20
+	bytesPerMiss    = 64
 )
 
 // A summary is one filter of all the rows that the disk has of a small table, as of a checkpoint.
@@ -17,10 +18,16 @@ type summary struct {
 	filter filter
 }
 
+type missedTable struct {
+	table  byte
+	misses uint64
+}
+
 // summarize makes the summaries of those tables that are small. An error only leaves a table without one.
-func (d *disk) summarize(tables []byte, pace func()) (summaries []summary) {
-	for _, table := range tables {
-		if size, err := d.db.EstimateDiskUsage([]byte{table}, []byte{table + 1}); err != nil || size > summarizedBytes {
+func (d *disk) summarize(tables []missedTable, pace func()) (summaries []summary) {
+	for _, missed := range tables {
+		table := missed.table
+		if size, err := d.db.EstimateDiskUsage([]byte{table}, []byte{table + 1}); err != nil || size > min(summarizedBytes, bytesPerMiss*missed.misses) {
 			continue
 		}
 		it, err := d.db.NewIter(tableBounds(table))
@@ -44,7 +51,6 @@ func (d *disk) summarize(tables []byte, pace func()) (summaries []summary) {
 
 // mayHave is false only if a summary shows that the disk has no row for key.
 func (s *fileSet) mayHave(key []byte) bool {
-	s.asked[key[0]]++
 	summary := s.summaries[key[0]]
 	if summary == nil {
 		return true
@@ -53,14 +59,14 @@ func (s *fileSet) mayHave(key []byte) bool {
 	return summary.lineOf(p).has(p)
 }
 
-// takeMuchAsked returns the tables that are worth summarizing, and begins to count anew.
-func (s *fileSet) takeMuchAsked() (tables []byte) {
-	for table, asked := range &s.asked {
-		if asked >= manyMisses {
-			tables = append(tables, byte(table))
+// takeMuchMissed returns the tables that may be worth summarizing, and begins to count anew.
+func (s *fileSet) takeMuchMissed() (tables []missedTable) {
+	for table, misses := range &s.misses {
+		if misses >= manyMisses {
+			tables = append(tables, missedTable{byte(table), misses})
 		}
 	}
-	clear(s.asked[:])
+	clear(s.misses[:])
 	return tables
 }
 
