@@ -51,7 +51,9 @@ type rig struct {
 	bursts   int
 	reads    int
 	rowsRead int
-	supplied map[string]bool
+	// rowsHinted counts those that the followers were told to read too.
+	rowsHinted int
+	supplied   map[string]bool
 
 	backedUp, lowOnDisk bool
 	// lateness is what the host has last reported.
@@ -143,7 +145,7 @@ func (r *rig) commit() {
 	r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now() + r.uncertainty}, commands, replies)
 }
 
-func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
+func (r *rig) ReadAheadHere(keys [][]byte, done func()) bool {
 	read := r.rows.ReadAhead(keys)
 	if read == nil {
 		return false
@@ -155,7 +157,10 @@ func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
 	return true
 }
 
-func (r *rig) ReadAheadHere(keys [][]byte, done func()) bool { return r.ReadAhead(keys, done) }
+func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
+	r.rowsHinted += len(keys)
+	return r.ReadAheadHere(keys, done)
+}
 
 func (r *rig) Post(f func()) { r.clock.Post(f) }
 

@@ -23,6 +23,9 @@ const (
 	// readAheadQueues bounds the queues of timers that a poll looks into. Any more take turns.
 	readAheadQueues = 256
 
+	// A pass that has read burstRows without catching up has met a burst.
+	burstRows = 1024
+
 	// In each readStep, rowsPerStep rows may be read. That takes up to 30% of a core on a node that leads one shard
 	// and follows two. Reading early stays within earlyRowsPerStep, and a crowded node within crowdedRowsPerStep.
 	readStep                                          = 50 * time.Millisecond
@@ -37,6 +40,9 @@ const (
 // Reading is paced, so that it leaves most of the core to requests and to due work. A storm that is too large to be
 // read at that pace within readAheadBy is begun earlier, and the store keeps its rows. Each timer that fires and each
 // delivery lets one more row be read, so the pace never holds up work that is due.
+//
+// Followers read the rows of a burst too, since one of them may have to take over in its midst. A steady flow reaches them
+// in write sets, and a new leader can read it as it comes.
 //
 // Timers that are set within readAheadBy of their due time are passed over. Their instances have just been used.
 type ReadAhead struct {
@@ -62,6 +68,8 @@ type timerPass struct {
 	lastQueue uint64
 	// unfinished says that the last poll ran out of room.
 	unfinished bool
+	// rowsInArrears counts the rows since the last poll that did not.
+	rowsInArrears int
 }
 
 // NewReadAhead returns that of a term.
@@ -115,6 +123,9 @@ func (r *ReadAhead) poll() {
 func (r *ReadAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
 	queues := p.turns(r.leader.Shard.TimerQueues(), horizon)
 	rows := maxPendingReads * rowsPerRead
+	if !p.unfinished {
+		p.rowsInArrears = 0
+	}
 	p.unfinished = false
 	for _, process := range queues[:min(len(queues), readAheadQueues)] {
 		for {
@@ -127,12 +138,18 @@ func (r *ReadAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
 			instances, p.cursors[process] = r.leader.Shard.UpcomingTimers(process, p.cursors[process], horizon, limit)
 			p.lastQueue = process
 			rows -= len(instances)
-			r.read(instances)
+			p.rowsInArrears += len(instances)
+			r.read(instances, r.isBurst(p))
 			if len(instances) < limit {
 				break
 			}
 		}
 	}
+}
+
+// isBurst reports whether a pass is reading a burst. On a crowded node a steady flow falls behind too.
+func (r *ReadAhead) isBurst(p *timerPass) bool {
+	return r.scan.horizon >= r.leader.Env.Now() || p.rowsInArrears > burstRows && !r.leader.Env.Crowded()
 }
 
 // turns returns the processes with timers before a horizon, in the order of their turns. It drops the cursors of all others.
@@ -163,7 +180,7 @@ func (r *ReadAhead) pollFanouts() {
 	for i, serial := range serials {
 		instances, next := s.UpcomingSubscribers(serial, r.fanouts[serial], r.room()/(len(serials)-i))
 		cursors[serial] = next
-		r.read(instances)
+		r.read(instances, true)
 	}
 	r.fanouts = cursors
 }
@@ -189,13 +206,17 @@ func (r *ReadAhead) earlyRoom() int {
 	return max(0, min(room, r.paced-(rowsPerStep-earlyRowsPerStep)))
 }
 
-func (r *ReadAhead) read(instances [][]byte) {
+func (r *ReadAhead) read(instances [][]byte, withFollowers bool) {
 	instances = slices.DeleteFunc(instances, func(key []byte) bool { return !r.leader.Env.Store().IsCold(key) })
 	paced := min(r.paced, len(instances))
 	r.paced -= paced
 	r.earned -= len(instances) - paced
+	readAhead := r.leader.Env.ReadAheadHere
+	if withFollowers {
+		readAhead = r.leader.Env.ReadAhead
+	}
 	for keys := range slices.Chunk(instances, rowsPerRead) {
-		if r.leader.Env.ReadAhead(keys, func() { r.pending-- }) {
+		if readAhead(keys, func() { r.pending-- }) {
 			r.pending++
 		}
 	}
