@@ -3,7 +3,7 @@ package store
 // manyWaits between two calls of Idle make it worth telling the disk what is coming.
 const manyWaits = 32
 
-// WaitsForDisk reports whether Get has lately had to wait for the disk itself, and not only for the page cache.
+// WaitsForDisk reports whether reads have lately needed the disk itself, and not only the page cache.
 func (s *Store) WaitsForDisk() bool { return s.waits >= manyWaits || s.formerWaits >= manyWaits }
 
 // Expect has the disk begin to fetch what a Get of a row would wait for, and does not wait for that itself. Reads of

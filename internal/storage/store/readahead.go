@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +34,8 @@ type keptRows struct {
 
 // A keptRow has a nil value until its read has filled it.
 type keptRow struct {
+	// key is that of its place, so that filling it needs no copy.
+	key   string
 	value []byte
 	read  uint64
 }
@@ -57,7 +58,8 @@ func (k *keptRows) reserve(keys [][]byte) (read uint64) {
 	for _, key := range keys {
 		if _, found := k.places[string(key)]; !found && k.take(keptRowBytes+len(key)) {
 			k.tables[key[0]] = true
-			k.places[string(key)] = keptRow{read: k.reads}
+			place := string(key)
+			k.places[place] = keptRow{key: place, read: k.reads}
 		}
 	}
 	return k.reads
@@ -77,7 +79,7 @@ func (k *keptRows) fill(key, value []byte, read uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if row := k.places[string(key)]; row.read == read && row.value == nil && k.take(len(value)) {
-		k.places[string(key)] = keptRow{slices.Clip(append([]byte{}, value...)), read}
+		k.places[row.key] = keptRow{row.key, slices.Clip(append([]byte{}, value...)), read}
 	}
 }
 
@@ -89,22 +91,22 @@ func (k *keptRows) forget(key []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if row, found := k.places[string(key)]; found {
-		k.remove(string(key), row)
+		k.remove(row)
 	}
 }
 
-func (k *keptRows) remove(key string, row keptRow) {
-	delete(k.places, key)
-	k.budget.Add(int64(keptRowBytes + len(key) + len(row.value)))
+func (k *keptRows) remove(row keptRow) {
+	delete(k.places, row.key)
+	k.budget.Add(int64(keptRowBytes + len(row.key) + len(row.value)))
 }
 
 // dropUpTo removes the places of a read and of all before it.
 func (k *keptRows) dropUpTo(read uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for key, row := range k.places {
+	for _, row := range k.places {
 		if row.read <= read {
-			k.remove(key, row)
+			k.remove(row)
 		}
 	}
 }
@@ -141,7 +143,7 @@ func (s *Store) HasRoomToSpare() bool { return s.kept.budget.Load() > s.files.ca
 // Kept returns the value of a row that has been read ahead, or nil.
 func (s *Store) Kept(key []byte) []byte {
 	row, _ := s.kept.find(key)
-	if row.value == nil || s.confined.hides(bytes.Clone(key), row.value) {
+	if row.value == nil || s.confined.purgeFrom != nil && s.confined.hides([]byte(row.key), row.value) {
 		return nil
 	}
 	return row.value
