@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,6 +37,9 @@ func (fs scanWatchingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, er
 	file, err := fs.FS.Open(name, opts...)
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(opts, vfs.SequentialReadsOption) {
+		return &bufferedFile{File: file}, nil
 	}
 	return &scanWatchingFile{File: file}, nil
 }

@@ -163,7 +163,7 @@ func checkBlocks(fs vfs.FS, path string, pace func()) error {
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&pacedReader{File: file, pace: pace})
+	readable, err := sstable.NewSimpleReadable(&pacedReader{File: &bufferedFile{File: file}, pace: pace})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
