@@ -92,6 +92,7 @@ func (cl *ChangeLog) addDeletion(instance uint64, tombstone *record.Tombstone) {
 
 func (cl *ChangeLog) add(c Change, inst *process.Instance, journalBytes int) {
 	cl.pending = appendEncoded(cl.pending, c)
+	cl.Meta.ChangesSinceTrim++
 	if cl.listener != nil {
 		cl.listener(c.Instance, inst, journalBytes)
 	}
@@ -105,7 +106,7 @@ func (cl *ChangeLog) Save() {
 	cl.Meta.LastChange++
 	cl.Rows.Insert(changeKey(cl.Meta.LastChange), cl.pending)
 	cl.pending = cl.pending[:0]
-	if cl.Meta.Now >= cl.Meta.TrimScheduledAt+trimEvery {
+	if cl.Meta.Now >= cl.Meta.TrimScheduledAt+trimEvery || cl.Meta.ChangesSinceTrim >= changesPerTrim {
 		cl.scheduleTrim()
 	}
 }

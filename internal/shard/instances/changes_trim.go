@@ -26,15 +26,19 @@ import (
 const (
 	// minChangeLife is the least time that a change is kept, however short the retention.
 	minChangeLife = int64(time.Minute / time.Millisecond)
-	trimEvery     = 10 * state.Second
-	// sampledRows give one change each, from a range that has at least as many rows.
-	sampledRows = 16
+	// A range ends after trimEvery, or with changesPerTrim. Its look-ups then hold up an entry for a few milliseconds.
+	trimEvery, changesPerTrim = 10 * state.Second, 512
+	// So many changes take about as long as the expiry of one instance.
+	changesPerSweep = 4
+	// A sample has sampledChanges, and is taken from a range that has at least as many.
+	sampledChanges = 16
 )
 
 func (cl *ChangeLog) lifetime() int64 { return max(cl.Meta.Settings.Retention, minChangeLife) }
 
 func (cl *ChangeLog) scheduleTrim() {
 	cl.Meta.TrimScheduledAt = cl.Meta.Now
+	cl.Meta.ChangesSinceTrim = 0
 	cl.Sweeps.At(cl.Meta.Now+cl.lifetime(), state.SweepChanges, rows.NumberValue(cl.Meta.LastChange))
 }
 
@@ -77,18 +81,24 @@ func oldRows(after, through uint64, pause int64) []byte {
 func (cl *ChangeLog) trimSome(after, through uint64, pause int64) (reached uint64, visited int) {
 	var firstLeft, lastLeft uint64
 	isKept := cl.lookUpOnce()
-	if end := min(through, after+state.RowsPerItem); cl.isMostlyKept(after, end, isKept) {
+	end := min(through, after+state.RowsPerItem)
+	if cl.isMostlyKept(after, end, isKept) {
 		if after < cl.Meta.TrimmedChange {
 			cl.Sweeps.At(cl.Meta.Now+pause, state.SweepOldChanges, oldRows(after, end, pause))
-			return end, sampledRows
+			return end, sampledChanges
 		}
 		isKept = nil // The first sweep has tombstones to delete.
+	} else {
+		cl.expectInstances(after, end)
 	}
-	for reached = after; reached < through && reached-after < state.RowsPerItem && (reached == after || !cl.Meter.Exhausted()); {
+	changes := 0
+	for reached = after; reached < end && (reached == after || !cl.Meter.Exhausted()); {
 		reached++
-		if cl.trimRow(reached, isKept) {
+		hasAny, count := cl.trimRow(reached, isKept)
+		if hasAny {
 			lastLeft = reached
 		}
+		changes += count
 		if firstLeft == 0 {
 			firstLeft = lastLeft
 		}
@@ -96,7 +106,22 @@ func (cl *ChangeLog) trimSome(after, through uint64, pause int64) (reached uint6
 	if lastLeft != 0 {
 		cl.Sweeps.At(cl.Meta.Now+pause, state.SweepOldChanges, oldRows(firstLeft-1, lastLeft, pause))
 	}
-	return reached, int(reached - after)
+	return reached, max(int(reached-after), changes/changesPerSweep)
+}
+
+// expectInstances has the disk begin to fetch what the look-ups for the first changes of a range will need. It charges nothing.
+func (cl *ChangeLog) expectInstances(after, through uint64) {
+	disk := cl.Rows.Unmetered
+	var changes []Change
+	for row := after + 1; row <= through && len(changes) < 2*changesPerTrim && disk.WaitsForDisk(); row++ {
+		changes = appendDecoded(changes, disk.Get(changeKey(row)))
+	}
+	for _, c := range changes {
+		if c.Version > 0 {
+			disk.Expect(LocatorKey(c.Instance))
+			disk.Expect(RowKey(c.Instance))
+		}
+	}
 }
 
 // lookUpOnce returns a function that reports whether an instance is kept, and remembers its answers.
@@ -114,11 +139,11 @@ func (cl *ChangeLog) lookUpOnce() func(instance uint64) bool {
 
 // isMostlyKept goes by a sample of the changes in a range of rows, which differs from one sweep to the next.
 func (cl *ChangeLog) isMostlyKept(after, through uint64, isKept func(uint64) bool) bool {
-	if through-after < sampledRows {
+	if !cl.hasChanges(after, through, sampledChanges) {
 		return false
 	}
 	lead := 0
-	for n := 0; n < sampledRows && !cl.Meter.Exhausted(); n++ {
+	for n := 0; n < sampledChanges && !cl.Meter.Exhausted(); n++ {
 		draw := xxhash.Sum64(rows.Key(nil).Number(after).Time(cl.Meta.Now).Number(uint64(n)))
 		changes := cl.AppendChanges(nil, after+1+draw%(through-after))
 		changes = slices.DeleteFunc(changes, func(c Change) bool { return c.Instance == 0 })
@@ -134,19 +159,31 @@ func (cl *ChangeLog) isMostlyKept(after, through uint64, isKept func(uint64) boo
 	return lead > 0
 }
 
-// trimRow drops the changes of the instances that are gone, and reports whether any are left.
+// hasChanges reports whether a range of rows has at least so many rows or changes.
+func (cl *ChangeLog) hasChanges(after, through uint64, count int) bool {
+	if through-after >= uint64(count) {
+		return true
+	}
+	var changes []Change
+	for row := after + 1; row <= through && len(changes) < count; row++ {
+		changes = cl.AppendChanges(changes, row)
+	}
+	return len(changes) >= count
+}
+
+// trimRow drops the changes of the instances that are gone. It reports whether any are left, and how many the row had.
 // Without isKept, it changes only a row that has an erasure, and drops only deletions.
-func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bool) {
+func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bool, count int) {
 	row := cl.Rows.Get(changeKey(number))
 	if row == nil {
-		return false
+		return false, 0
 	}
 	row = bytes.Clone(row)
 	var left []byte
 	gap := uint64(0)
 	changes := appendDecoded(nil, row)
 	if isKept == nil && !slices.ContainsFunc(changes, func(c Change) bool { return c.Erased }) {
-		return true
+		return true, len(changes)
 	}
 	for _, c := range changes {
 		if c.Erased {
@@ -161,11 +198,11 @@ func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bo
 	}
 	if left == nil {
 		cl.Rows.Delete(changeKey(number))
-		return false
+		return false, len(changes)
 	}
 	left = appendGap(left, gap)
 	if !bytes.Equal(left, row) {
 		cl.Rows.Put(changeKey(number), left)
 	}
-	return true
+	return true, len(changes)
 }
