@@ -35,7 +35,9 @@ func (v *View) onStep(key uint64, inst *process.Instance, journalBytes int) {
 	case !v.hasRoom():
 		v.recordDelta(key, nil, note)
 		return
-	case inst == nil || inst.Breadth() > maxEagerBreadth || v.wouldReadSnapshot(inst):
+	case inst == nil:
+		v.pending.addDeleted(key)
+	case inst.Breadth() > maxEagerBreadth || v.wouldReadSnapshot(inst):
 		v.pending.addUnknown(key)
 	default:
 		v.pending.add(key, inst, journalBytes, v.shard.ProcessSettings())
@@ -94,13 +96,23 @@ func (b *batch) add(key uint64, inst *process.Instance, journalBytes int, settin
 	b.enqueue(key, from)
 }
 
+// deletedEntry stands for an instance that is gone. No real entry is so short. Finding that out from the store
+// would have every replica read the disk for each instance that expires.
+const deletedEntry = "\x00"
+
+func (b *batch) addDeleted(key uint64) {
+	from := len(b.entries)
+	b.entries = append(b.entries, deletedEntry...)
+	b.enqueue(key, from)
+}
+
 // addUnknown queues an instance whose entry has to be computed from its journal.
 func (b *batch) addUnknown(key uint64) { b.enqueue(key, len(b.entries)) }
 
 // addFolded computes an instance's entry from its journal at once, so that the caller sees what that costs.
 func (b *batch) addFolded(key uint64, s *shard.Shard) {
 	if !s.Visit(key, func(kept shard.Kept) { b.add(key, kept.Instance, kept.JournalBytes(), s.ProcessSettings()) }) {
-		b.addUnknown(key)
+		b.addDeleted(key)
 	}
 }
 
@@ -183,7 +195,10 @@ func (b *batch) updates(s *shard.Shard) []index.Update {
 		}
 		key := keys.OfAge(n.age)
 		entry := b.entries[n.from:n.to]
-		if len(entry) == 0 {
+		switch string(entry) {
+		case deletedEntry:
+			entry = nil
+		case "":
 			from := len(b.entries)
 			s.Visit(key, func(kept shard.Kept) { b.appendEntry(kept.Instance, kept.JournalBytes(), s.ProcessSettings()) })
 			entry = b.entries[from:]
