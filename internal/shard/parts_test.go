@@ -86,6 +86,28 @@ func TestTheChangeLogIsTrimmedInBatchesAndNeverPastItsEnd(t *testing.T) {
 	require.Panics(t, func() { changes.Trim(rows.NumberValue(state.RowsPerItem + 4)) })
 }
 
+func TestOneSweepTrimsFewChangesHoweverBusyTheShardWas(t *testing.T) {
+	const commits, changesPerCommit = 200, 100
+	s := newState(t)
+	s.Sweeps = state.SweepQueue{State: s}
+	changes := instances.ChangeLog{State: s}
+	table := instances.NewTable(&instances.Models{State: s}, &changes, 0, nil)
+	for range commits {
+		for n := range uint64(changesPerCommit) {
+			table.Remove(n+1, nil)
+		}
+		changes.Save()
+		s.Sweeps.Save()
+	}
+
+	s.Sweeps.Visit(nil, state.Never, commits, func(kind byte, argument []byte) {
+		require.EqualValues(t, state.SweepChanges, kind)
+		require.Less(t, (rows.Number(argument)-changes.TrimmedChange())*changesPerCommit, uint64(1000))
+		s.Meta.TrimmedChange = rows.Number(argument)
+	})
+	require.Greater(t, changes.TrimmedChange(), uint64(commits-10))
+}
+
 func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {
 	s := newState(t)
 	jobs := jobs.Queues{State: s}
