@@ -117,7 +117,7 @@ var scriptedRules = []string{"live-shards-deliver", "live-shards-keep-pace", "de
 // The simulation's clients record nothing for these. It has rules of its own for most
 // of the same promises: judgeCallTrees, and those of the viewChecker.
 var rulesOutOfReach = []string{
-	"signal-starts-once", "throw-broadcast-once",
+	"signal-starts-once", "throw-broadcast-once", "rate-kept", "former-token-refused",
 	"timer-start-once", "timer-start-never-early", "timer-start-within-5s", "timer-start-replaced",
 	"search-finds-all-once", "count-exact", "count-never-falls", "position-never-falls", "position-waited-for",
 	"missing-shards-named", "every-shard-answers", "feed-once-in-order", "feed-complete",

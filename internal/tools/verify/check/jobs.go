@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +41,37 @@ func leasesAreExclusive(h *history, t *tally) {
 				}
 				t.expect(until >= from.Add(a.Timeout-h.Run.Skew-rounding), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
 					a.Job, a.Instance, a.Timeout, &a.Exchange, &b.Exchange)
+			}
+		}
+	}
+}
+
+// ratesAreKept counts, for each poll, the leases whose polls lie wholly within the second after it was sent. No fault is an excuse.
+func ratesAreKept(h *history, t *tally) {
+	limited := where(h.Leases, func(l *record.Lease) bool { return l.PerSecond > 0 })
+	slices.SortFunc(limited, func(a, b *record.Lease) int { return cmp.Compare(a.Sent, b.Sent) })
+	for i, first := range limited {
+		end := first.Sent.Add(time.Second - h.Run.Skew - rounding)
+		count := 0
+		for j := i; j < len(limited) && limited[j].Sent < end; j++ {
+			if limited[j].Done < end {
+				count++
+			}
+		}
+		t.expect(count <= first.PerSecond, end, "%d jobs were handed out in the second after %s, and the limit is %d", count, &first.Exchange, first.PerSecond)
+	}
+}
+
+// formerTokensAreRefused judges the results that were first sent after their job had certainly been handed out again.
+func formerTokensAreRefused(h *history, t *tally) {
+	leases := map[record.Key][]*record.Lease{}
+	for _, l := range h.Leases {
+		leases[l.Job] = append(leases[l.Job], l)
+	}
+	for _, r := range where(h.requestsOf(record.Complete, record.Fail), func(r *request) bool { return r.LeaseToken != "" }) {
+		for _, own := range where(leases[r.Target], func(l *record.Lease) bool { return l.Token == r.LeaseToken }) {
+			for _, later := range where(leases[r.Target], func(l *record.Lease) bool { return own.Done < l.Sent && l.Done < r.sent }) {
+				t.expect(r.ack == nil && len(r.effects) == 0, r.sent, "%s was accepted with the token of %s, although the job was handed out again by %s", r, &own.Exchange, &later.Exchange)
 			}
 		}
 	}

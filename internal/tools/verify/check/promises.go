@@ -147,6 +147,8 @@ var promises = []struct {
 		{"job-handed-out", jobsAreHandedOut},
 		{"job-committed-first", leasedJobsAreCommitted},
 		{"lease-exclusive", leasesAreExclusive},
+		{"rate-kept", ratesAreKept},
+		{"former-token-refused", formerTokensAreRefused},
 		{"back-off-kept", backOffsAreKept},
 		{"result-meets-job", prompted(record.JobCompleted)},
 	}},

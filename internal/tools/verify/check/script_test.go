@@ -85,8 +85,10 @@ func (s script) read(sent int, key record.Key, source record.Source, version int
 	return read
 }
 
-func (s script) lease(sent int, key, job record.Key) {
-	s.Leases = append(s.Leases, &record.Lease{Exchange: exchange(sent, 200), Job: job, Instance: key, Timeout: 3 * time.Second})
+func (s script) lease(sent int, key, job record.Key) *record.Lease {
+	lease := &record.Lease{Exchange: exchange(sent, 200), Job: job, Instance: key, Timeout: 3 * time.Second}
+	s.Leases = append(s.Leases, lease)
+	return lease
 }
 
 func (s script) fault(from, until int, kind record.Kind, nodes ...string) *record.Fault {
@@ -175,8 +177,9 @@ func (s script) errand() {
 	s.repeat(1100, "start10", 200, 10)
 	s.send(1200, "impostor", s.call("start10").Request, 422, 0)
 	s.log(1005, 10, record.JobCreated, "work", "").Key = 11
-	s.lease(1300, 10, 11)
-	s.lease(4400, 10, 11)
+	s.lease(1300, 10, 11).Token = "first"
+	s.lease(4400, 10, 11).PerSecond = 1
+	s.send(4600, "fenced", record.Request{Op: record.Complete, Target: 11, LeaseToken: "first"}, 409, 0)
 	page := s.read(1400, 10, record.FromJournal, 2)
 	page.From = 1
 	page.Count = 2

@@ -158,6 +158,8 @@ type Request struct {
 	Turns int `json:",omitempty"`
 	// Callee is the process of a started instance's innermost call.
 	Callee string `json:",omitempty"`
+	// LeaseToken is that of the lease for which a result is sent, if that was fenced.
+	LeaseToken string `json:",omitempty"`
 	// Retries is what a failed job has left.
 	Retries int `json:",omitempty"`
 	// Revision tells the deployments of one process apart.
@@ -232,6 +234,9 @@ type Lease struct {
 	Exchange
 	Job, Instance Key
 	Timeout       time.Duration
+	// Token is set if it is fenced. PerSecond is the limit that its type had throughout the poll, if any. Only one type has one.
+	Token     string `json:",omitempty"`
+	PerSecond int    `json:",omitempty"`
 }
 
 // A Layout is the cluster as one of its nodes described it.

@@ -25,18 +25,24 @@ const (
 func (a *actor) poll(jobType string, via func() node) {
 	m := post("/v2/jobs/activation", object{
 		"type": a.prefix + jobType, "worker": "verify", "maxJobsToActivate": 64,
-		"timeout": leaseLength.Milliseconds(), "requestTimeout": pollLength.Milliseconds(),
+		"timeout": leaseLength.Milliseconds(), "requestTimeout": pollLength.Milliseconds(), "withLease": jobType == limitedChore,
 	})
 	for a.ctx.Err() == nil {
 		var answer struct {
-			Jobs []struct{ JobKey, ProcessInstanceKey record.Key }
+			Jobs []struct {
+				JobKey, ProcessInstanceKey record.Key
+				JobLeaseToken              string
+			}
 		}
 		reply := a.exchange(a.ctx, via(), m, &answer)
 		if !reply.OK() {
 			nap.For(a.ctx, 50*time.Millisecond)
 		}
 		for _, job := range answer.Jobs {
-			lease := record.Lease{Exchange: reply.Exchange, Job: job.JobKey, Instance: job.ProcessInstanceKey, Timeout: leaseLength}
+			lease := record.Lease{Exchange: reply.Exchange, Job: job.JobKey, Instance: job.ProcessInstanceKey, Timeout: leaseLength, Token: job.JobLeaseToken}
+			if jobType == limitedChore && !a.draining.Load() {
+				lease.PerSecond = limitedPerSecond
+			}
 			a.log.Write(record.Entry{Lease: &lease})
 			worker := a.fork()
 			a.stir(1)
@@ -54,7 +60,9 @@ func (a *actor) handle(lease record.Lease) {
 	if a.chance(0.3) {
 		a.readJournal(lease.Instance, 1)
 	}
-	complete := func(a *actor) { a.write(record.Request{Op: record.Complete, Target: lease.Job}) }
+	complete := func(a *actor) {
+		a.write(record.Request{Op: record.Complete, Target: lease.Job, LeaseToken: lease.Token})
+	}
 	switch draw := a.random.Float64(); {
 	case a.draining.Load() || draw < 0.72:
 		complete(a)
@@ -66,7 +74,7 @@ func (a *actor) handle(lease record.Lease) {
 		nap.For(a.ctx, leaseLength+a.between(-500*time.Millisecond, 500*time.Millisecond))
 		complete(a)
 	case draw < 0.97:
-		a.write(record.Request{Op: record.Fail, Target: lease.Job, Retries: 2})
+		a.write(record.Request{Op: record.Fail, Target: lease.Job, LeaseToken: lease.Token, Retries: 2})
 	default:
 		a.raiseIncident(lease)
 	}
@@ -74,7 +82,7 @@ func (a *actor) handle(lease record.Lease) {
 
 // raiseIncident insists on every step, or the job would be stuck for good.
 func (a *actor) raiseIncident(lease record.Lease) {
-	if !a.insist(a.identify(record.Request{Op: record.Fail, Target: lease.Job})).OK() {
+	if !a.insist(a.identify(record.Request{Op: record.Fail, Target: lease.Job, LeaseToken: lease.Token})).OK() {
 		return
 	}
 	var incident record.Key

@@ -129,6 +129,9 @@ func (w *Workload) Prepare() (err error) {
 		}
 		w.definitions[r.Process] = call.Definition
 	}
+	if err := w.numberedActor(limitStream).changeLimit(ctx, http.MethodPut); err != nil {
+		return err
+	}
 	w.employ()
 	return context.Cause(ctx)
 }
@@ -142,6 +145,10 @@ func (w *Workload) employ() {
 	for range choreWorkers {
 		worker := w.director.fork()
 		w.working.Go(func() { worker.poll(chore, worker.anyNode) })
+	}
+	for n := range uint64(limitedWorkers) {
+		worker := w.numberedActor(limitStream + 1 + n)
+		w.working.Go(func() { worker.poll(limitedChore, worker.anyNode) })
 	}
 }
 
@@ -160,6 +167,7 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 	w.running.Go(func() { w.numberedActor(4).tell(ctx, startRate, startStories) })
 	w.running.Go(func() { w.numberedActor(5).tell(ctx, surveyRate, surveys) })
 	w.running.Go(func() { w.numberedActor(messageStream).tell(ctx, rate*messageShare, messageStories) })
+	w.running.Go(func() { w.numberedActor(limitStream).tell(ctx, burstRate, burstStories) })
 	if !w.ownOnly { // A view serves all the instances of its shard, and rebuilding it reads them all. A batch operation is listed for all operators.
 		w.running.Go(func() { w.numberedActor(6).meddleWithViews(ctx) })
 		w.running.Go(func() { w.numberedActor(batchStream).tell(ctx, batchRate, batchStories) })
@@ -192,6 +200,7 @@ func (w *Workload) Finish() error {
 	// A cluster that never comes to rest is audited all the same, to show why.
 	stuck := time.AfterFunc(drainLimit, w.giveUp)
 	defer stuck.Stop()
+	_ = w.numberedActor(limitStream).changeLimit(a.ctx, http.MethodDelete) // If it stays, the last jobs only take longer.
 	w.running.Wait()
 	inParallel(a, a.oldRequests, func(a *actor, r record.Request) { a.insist(r) })
 	w.awaitQuiet(a.ctx)

@@ -120,6 +120,9 @@ func (a *actor) encode(r record.Request) message {
 	case record.Deploy:
 		return deployment(r.Process+".bpmn", model(a.prefix, r))
 	}
+	if r.LeaseToken != "" {
+		body["jobLeaseToken"] = r.LeaseToken
+	}
 	m := post(path, body)
 	if r.Op == record.Retry {
 		m.method = http.MethodPatch
