@@ -66,6 +66,9 @@ func (a *actor) handle(lease record.Lease) {
 	switch draw := a.random.Float64(); {
 	case a.draining.Load() || draw < 0.72:
 		complete(a)
+	case draw < 0.78 && lease.Token != "":
+		nap.For(a.ctx, 2*leaseLength) // Another worker has had the job by then.
+		complete(a)
 	case draw < 0.82:
 		a.together(complete, complete)
 	case draw < 0.86:
