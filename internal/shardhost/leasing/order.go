@@ -93,7 +93,6 @@ func (j *Leaser) nextInTurn(jobType string, q *jobQueue, limit int, least int32)
 	if len(r.turns) > maxTurns {
 		clear(r.turns)
 	}
-	defer func() { clear(j.search.ahead) }()
 	head := j.firstFree(jobType, r, q.from)
 	turn := shard.JobLine{Priority: head.position.Priority, Group: r.turns[head.position.Priority]}
 	for head.position != shard.EndOfJobs && len(jobs) < limit && turn.Priority >= least {
@@ -124,7 +123,6 @@ func (j *Leaser) isContended(jobType string) bool {
 		return false
 	}
 	other := j.firstFree(jobType, q.roundRobin, shard.JobPosition{JobLine: shard.JobLine{Priority: q.from.Priority, Group: q.from.Group + 1}}).position
-	clear(j.search.ahead)
 	return other != shard.EndOfJobs && other.Priority == q.from.Priority
 }
 
@@ -134,17 +132,10 @@ func (j *Leaser) firstFree(jobType string, r *roundRobin, from shard.JobPosition
 	if s.visitor == nil {
 		s.leases = j.leases
 		s.visitor = s.visit
-		s.ahead = map[shard.JobPosition]queuedJob{}
 	}
 	s.taken = r.taken
-	s.resumeAt = r.taken.skip(from)
-	if job, known := s.ahead[s.resumeAt]; known && r.taken.skip(job.position) == job.position {
-		r.taken.add(from, job.position)
-		return job
-	}
 	s.found = queuedJob{position: shard.EndOfJobs}
-	s.seen = 0
-	for s.resumeAt != shard.EndOfJobs {
+	for s.resumeAt = r.taken.skip(from); s.resumeAt != shard.EndOfJobs; {
 		start := s.resumeAt
 		s.resumeAt = shard.EndOfJobs
 		j.Shard.Jobs(jobType, start, s.visitor)
@@ -161,38 +152,18 @@ type freeSearch struct {
 	found   queuedJob
 	// resumeAt is the end of a span that the scan has run into.
 	resumeAt shard.JobPosition
-	// seen counts the free jobs that the scan has met, and last is the position of the latest.
-	seen int
-	last shard.JobPosition
-	// ahead has the first free job from some positions on. It must be cleared before the queue changes.
-	ahead map[shard.JobPosition]queuedJob
 }
-
-// jobsPerSeek is how many free jobs a scan reads. The later ones often spare a seek, which costs far more than a row.
-const jobsPerSeek = 4
 
 func (s *freeSearch) visit(position shard.JobPosition, instance uint64) bool {
 	if beyond := s.taken.skip(position); beyond != position {
-		if s.seen == 0 {
-			s.resumeAt = beyond
-		}
+		s.resumeAt = beyond
 		return false
 	}
 	if s.leases.holds(position) {
-		return s.seen == 0
+		return true
 	}
-	job := queuedJob{position, instance}
-	if s.seen == 0 {
-		s.found = job
-	} else {
-		s.ahead[s.last.Next()] = job
-		if position.JobLine != s.last.JobLine {
-			s.ahead[shard.JobPosition{JobLine: shard.JobLine{Priority: s.last.Priority, Group: s.last.Group + 1}}] = job
-		}
-	}
-	s.last = position
-	s.seen++
-	return s.seen < jobsPerSeek
+	s.found = queuedJob{position, instance}
+	return false
 }
 
 // spans are the stretches of a queue that have no free job, in order. Without them, each turn of a key would read all
