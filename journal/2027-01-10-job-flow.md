@@ -43,10 +43,30 @@ in that row's place, so one scan reads all in order. The fixed log of the revisi
 | 10 | 5.0, 7.5, 8.1 | 8 |
 | one for each job | 5.0, 5.3, 6.6 | 8 |
 
-So many keys cost no more than ten. **The aim of at most 20% more than a plain job is missed at this level:** it is about
+In memory, many keys cost no more than ten. **The aim of at most 20% more than a plain job is missed at this level:** it is about
 twice as much. I guessed that the seek for each job was the cause, and tried "Try reading four jobs with each seek". In three alternate runs, with a plain job
-at 1.7 to 2.1 µs, ten keys took 3.2 to 4.1 without it and 2.9 to 4.8 with it. A key for each job took 2.8 to 3.6, against 2.8, 3.0 and an unexplained 86. So it was reverted, though it may pay
-when the rows are on disk. The whole cost of a job, with its calls and its result, was not measured.
+at 1.7 to 2.1 µs, ten keys took 3.2 to 4.1 without it and 2.9 to 4.8 with it. A key for each job took 2.8 to 3.6, against 2.8, 3.0 and an unexplained 86. So it was reverted.
+
+`BenchmarkCostOfAJob` in `e2e` measures a real node's processor time, for polls of 32 through the Go client. Three nodes take turns for seven rounds of 16,000 jobs, on a
+saturated machine. These are the medians in µs for a job, with the range for handing out:
+
+| Waiting | Keys | Handing out | Completing |
+|---|---|---|---|
+| 300,000 | none | 9.8 (9.1 to 12.2) | 23.7 |
+| | 10 | 14.2 (13.6 to 21.9) | 30.6 |
+| | one for each job | 15.9 (14.2 to 20.3) | 30.2 |
+| ten million | none | 13.2 (11.7 to 17.7) | 39.4 |
+| | 10 | 31.0 (25.7 to 47.2) | 40.3 |
+| | a million | 44.1 (39.7 to 56.3) | 78.9 |
+| the same, with four jobs for each seek | none | 10.2 (7.8 to 13.4) | 32.8 |
+| | 10 | 25.2 (21.5 to 39.5) | 32.9 |
+| | a million | 66.6 (48.6 to 79.8) | 72.7 |
+
+**So with ten million waiting, handing out costs 2.3 times as much with ten keys, and 3.3 times with a million. Both aims are missed there,** that of 20% and
+that a million keys cost no more than ten. With its completion, a job costs 36% and 134% more. Reading ahead did not pay on disk either ("Try reading four jobs with each seek on a backlog that is on disk").
+
+These nodes were not profiled, so the causes are guesses. Each job costs a seek in the store's files. And with a million keys the turns go by the keys' hashes, so each instance
+is read from another block, which would also explain the dearer completion. I would next keep some jobs of each key in memory between polls, and give the keys their turns in the order of their oldest jobs.
 
 `BenchmarkShipment` has the same 6,406 allocations and 1,279 bytes of log as before, and 0.35% more allocated bytes. At first it had
 120 more allocations, because the function that makes a job's key was no longer inlined. Its times varied by 30%, and say nothing.
@@ -71,7 +91,7 @@ kills, and with them leases of 15 s in place of an hour, since a killed node can
 ## Real nodes
 
 Nine nodes and five unpaced Python workers shared four cores with compilers and simulations. The limit was 50, with 6,000 parcels of one
-customer queued. Then came 50 small and 50 premium ones, before and after the owner's leader was killed. The script is not in the repository.
+customer queued. Then came 50 small and 50 premium ones, before and after the owner's leader was killed.
 
 | Build | Busiest second, at the workers | Means | Pause | Premium | Small | Verdict |
 |---|---|---|---|---|---|---|
@@ -85,38 +105,46 @@ No run had an incident. The 5.9 s came from shards that had only the big custome
 was allowed. The likely cause is that starved workers took their times late: the last run also took the times from the jobs' deadlines, and found 50 where the workers
 saw 55. That is not proven for the run with 56, so repeat it on a quiet machine.
 
+The check is now `TestACarriersLimitHoldsOnNineNodesWithUrgentParcelsFirst`, with 3,000 parcels queued. Its one run, on four cores of a saturated machine, had 54 calls in
+its busiest second, means of 49.1 and 49.2, premium parcels within 1.4 s, small ones within 3.5 s, and no incident. With `-flow-binary` set to `a46fcb10` it fails, as that refuses the model.
+
+## Leases that nobody works on
+
+Two kinds of stored lease used up `maxActive` for nothing. One was that of a job whose result waited in its call tree's queue. It now ends when the result is
+queued, unless that has a former token. If such a result is refused in its turn, the job is free at once. The other came from a write that landed after its node had
+given the job back. Such a write now names the time after which it is refused.
+
+## Updates in bulk
+
+`POST /v2/jobs/batch-update` is a batch operation whose leader searches jobs in place of instances. An instance still has one turn, in which the filter is
+tried on all its open jobs. So the cursor skips the rest of an instance whose jobs go on over the end of a page.
+
 ## State of the work
 
-Built:
-
-- Priorities and fairness keys: models, the journal, polls and streams, `PATCH /v2/jobs/{key}`, searches' results, the Go client, `millrace prioritize` and `why`.
-- Limits: the catalog and its audit log, the three routes, the Go client, `millrace job-limits`, `why` and `millracetest`.
-- Fenced leases: REST, our own stream, and the Go client with its worker.
-- `Retry-After` in the REST connector.
+Priorities, fairness keys, limits and fenced leases are in REST, our own stream, the Go client, the command line and `millracetest`. Priorities and tokens are also in
+Zeebe's protocol, whose field numbers are those of the Java client 8.10.7. The console's Queues page sets limits and changes priorities. [Quotas](2027-01-10-quotas.md) have an entry of their own.
 
 Tested:
 
 - In `shardhost`, the order against a plain reading of the queue, under random starts, results, abandonments, changes of priority, suspensions and
   new leaders; and the timing of permits and counts. The random tests of `process` change priorities.
-- In the simulation, `job_order_test.go`, `job_limits_test.go` and `fenced_leases_test.go`, with kills, pauses, partitions and splits, and `-seeds 6`. The
-  stories' deliveries have priorities and keys, and `TestSeeds`, `TestSeedsWithMoves` and `TestSeedsWithRepairs` passed with `-seeds 12`.
-- In `millracetest`, each feature, and a migration with a suspension. `e2e/job_flow_test.go` has the commands and REST. The tests of roles and tenants have the new routes.
+- In the simulation, `job_order_test.go`, `job_limits_test.go`, `job_batches_test.go` and `fenced_leases_test.go`, with kills, pauses, partitions and splits. The
+  stories' deliveries have priorities and keys.
+- In `verify`, one job type has a rate and fenced leases, with the rules `rate-kept` and `former-token-refused`. They held in three runs of 30 to 70 s under random faults.
+- On real nodes, by [an independent check](runs/2027-01-10-check-of-standby-and-job-flow.md).
 
 Not tested:
 
-- The whole simulation, the rest of `e2e`, and the race detector. `TestStoredFoldersOfEveryReleaseOpenWhole` was cut off after three minutes without a verdict.
-- The main job on real nodes. Watch it under overload, where a backlog now announces demand, and may send jobs to other nodes.
-- Ten million waiting jobs, rates near 10,000, and hundreds of shards under `maxActive`.
-- A restore or a batch operation with any of these, Camunda's own clients, and the connector against a carrier's limit on real nodes.
+- The cost to the main job on real nodes. Watch it under overload, where a backlog now announces demand, and may send jobs to other nodes.
+- Rates near 10,000, and hundreds of shards under `maxActive`.
+- Camunda's own clients with any of these, and the connector against a carrier's limit on real nodes.
 - An update whose own step ends its job, in `Queues.Update`.
 
 Left, in the order that I would take:
 
-1. The cost of a job with a key, above. Measure it from end to end first.
-2. `POST /v2/jobs/batch-update`; the priority, its update and lease tokens in Zeebe's gRPC protocol; `priority` as a filter of searches.
-3. Limits and lease tokens in the simulation's stories and in `verify`, and promises for them in `docs/guarantees.md`.
-4. The console's Queues page, and a metric of the time for which a limit holds jobs back.
-5. All connector jobs share one type, so one limit covers all of a tenant's REST calls. A limit for each host needs a key beside the type.
-6. A node that has just started obeys the limits in its saved catalog until gossip brings newer ones. A write of a stored lease that lands after its time-out leaves
-   that lease to nobody until it ends.
-7. Quotas of tenants, of which nothing is built.
+1. The cost of a job with a key, above.
+2. Limits and lease tokens in the simulation's random stories. Adding them changes the course of every seed. `maxActive`, priorities and quotas in `verify`.
+3. A metric of the time for which a limit holds jobs back. An update in bulk has no `timeout`, passes over failed jobs, and is only in REST and the console.
+4. All connector jobs share one type, so one limit covers all of a tenant's REST calls. A limit for each host needs a key beside the type.
+5. A node that has just started obeys the limits in its saved catalog until gossip brings newer ones. A lease that is stored in time but answered too late
+   belongs to nobody if its leader then fails.

@@ -55,6 +55,8 @@ refused in turn. The time is the cost that the fair queues count, and not that o
 | 20 MB, and the same rate | starts of 30 kB for 8 s | 661 taken, which is 19.8 MB |
 | 20 ms of searching a second | 4 callers scan all variables for 8 s | 3 taken and 2,481 refused, with 0.73 s of the shards' time |
 
+On `a46fcb10` the same test fails: 1,461 starts and 45 MB were taken, and nothing was refused.
+
 ## What is left
 
 - Documents, buffered messages and deployed files do not count as stored bytes, and a running instance can grow past the quota.
