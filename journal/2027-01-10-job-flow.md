@@ -130,7 +130,7 @@ Tested:
   new leaders; and the timing of permits and counts. The random tests of `process` change priorities.
 - In the simulation, `job_order_test.go`, `job_limits_test.go`, `job_batches_test.go` and `fenced_leases_test.go`, with kills, pauses, partitions and splits. The
   stories' deliveries have priorities and keys.
-- In `verify`, one job type has a rate and fenced leases, with the rules `rate-kept` and `former-token-refused`. They held in three runs of 30 to 70 s under random faults.
+- In `verify`, one job type has a rate and fenced leases, with the rules `rate-kept` and `former-token-refused`. They held in three runs of 30 to 70 s under random faults, and in an aimed one. That one broke `answer-within-7s` once, with seed 1281224346: a batch modification got its 504 after 9.3 s, from a node that had been cut off. The cause is unknown.
 - On real nodes, by [an independent check](runs/2027-01-10-check-of-standby-and-job-flow.md).
 
 Not tested:
