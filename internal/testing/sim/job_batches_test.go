@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -51,8 +52,18 @@ func TestABatchUpdatesEachMatchingJobOnceThroughAFailoverAndASplit(t *testing.T)
 			}
 			found := [3]int{count(priority(api.Condition_IN, 7)), count(priority(api.Condition_IN, 0)), count(ofType("pack"), priority(api.Condition_IN, 1))}
 			w.must(found == [3]int{matching, matching, 100}, "the priorities 7, 0 and 1 have %v jobs", found)
-			for _, job := range w.pollCalls(w.anyNode(), 32, time.Hour) {
-				w.must(job.Priority == 7, "a job of priority %d came first", job.Priority)
+			// A node's first poll has no hints, so the order is exact only within each shard.
+			shardOf := func(key uint64) uint64 { return w.catalog().Owner(keys.Slot(key)).Id }
+			urgent := map[uint64]int{}
+			for _, item := range w.allPages(&api.Search{Kind: api.Search_JOBS, Conditions: []*api.Condition{priority(api.Condition_IN, 7)}, Limit: 1000}) {
+				urgent[shardOf(item.Place.Key)]++
+			}
+			for range 10 {
+				for _, job := range w.pollCalls(w.anyNode(), 32, time.Hour) {
+					left := urgent[shardOf(job.Key)]
+					w.must(job.Priority == 7 == (left > 0), "a job of priority %d came while its shard had %d of priority 7", job.Priority, left)
+					urgent[shardOf(job.Key)]--
+				}
 			}
 		})
 	})
