@@ -284,7 +284,7 @@ func TestLateEchoesFromEveryoneOpenOnlyAFewConnections(t *testing.T) {
 		}
 	}
 	from := r.nodes[1]
-	for end := r.Now() + directFor; r.Now() < end; r.Advance(tick / 2) {
+	for end := r.Now() + 5*directFor; r.Now() < end; r.Advance(tick / 2) {
 		for id := uint64(2); id <= size; id++ {
 			from.call(id, Batched, "call")
 		}

@@ -40,7 +40,12 @@ func (m *Mesh) measureRelayDelay(now time.Duration) {
 		}
 	}
 	m.delays = trips
-	delay := quantile(trips, 1.0/2) + time.Duration(m.holdUps.share*float64(holdUpPenalty))
+	if len(trips) > 0 {
+		m.typicalTrip = quantile(trips, 1.0/2)
+	} else {
+		m.typicalTrip -= m.typicalTrip / lagTicks // A node that is too slow to measure any must not look quick at once.
+	}
+	delay := m.typicalTrip + time.Duration(m.holdUps.share*float64(holdUpPenalty))
 	m.relayDelay.set(min(delay, longestRelayDelay).Round(time.Millisecond))
 }
 
@@ -87,11 +92,8 @@ func (p *peer) judgeAsRelay(delay, usual, now time.Duration) {
 	}
 }
 
-// quantile sorts some times, and returns the one at a share of their number, rounded down. It is zero if there are none.
+// quantile sorts some times, and returns the one at a share of their number, rounded down.
 func quantile(times []time.Duration, share float64) time.Duration {
-	if len(times) == 0 {
-		return 0
-	}
 	slices.Sort(times)
 	return times[int(float64(len(times)-1)*share)]
 }

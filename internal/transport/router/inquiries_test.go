@@ -94,6 +94,25 @@ func TestQueuedCallsAreNeverSentAgainAndSeldomAskedAbout(t *testing.T) {
 	require.Less(t, r.router.Counts().Inquiries, uint64(20))
 }
 
+func TestInquiriesAreBoundedAndRoutesTakeTurns(t *testing.T) {
+	const routes, ticks = 10 * inquiriesPerTick, 20
+	r := newRig(t)
+	for group := range uint64(routes) {
+		rt := r.router.route(1000 + group)
+		rt.leader, rt.via, rt.term = 2, 2, 1
+		r.router.Send(&Request{To: Shard(rt.group), Kind: wire.Call_READ, Done: func(*wire.Reply) {}})
+	}
+	r.clock.Advance(ticks * tick)
+	asked := map[uint64]bool{}
+	for _, m := range r.sent {
+		if isInquiry(m) {
+			asked[m.call.Group] = true
+		}
+	}
+	require.Len(t, asked, routes)
+	require.LessOrEqual(t, r.router.Counts().Inquiries, uint64(ticks*inquiriesPerTick))
+}
+
 func TestACallInTheQueueOfThisNodeIsLeftAlone(t *testing.T) {
 	r := newRig(t)
 	r.groups[shard].Replicas = []uint64{self}
