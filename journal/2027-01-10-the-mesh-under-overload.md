@@ -62,11 +62,21 @@ The changes were not run one at a time on machines. One path alone had given 7% 
 
 Calls, relays, sockets and the router's tick took 31.4% of the engine under overload before, and 27.8% after. At ordinary load that was 27.0% and 25.4%.
 
-TWELVE
+## On twelve machines
+
+Three clusters each ran the old build, the new one twice, and the old one again. Twelve nodes relay nothing, so this is mostly the shedder. No answer was wrong. Both sizes together took 70 core-hours.
+
+| | Before | After |
+|---|---|---|
+| Accepted a core, of 3,000 | 1,598, 1,683; 1,611, 1,511; 1,731, 1,609 | 1,708, 1,780; 1,700, 1,472; 1,714, 1,623 |
+| Latest timer in a journal, s | 0.5, 0.7; 0.6, 0.7; 0.8, 0.5 | 0.5, 0.8; 0.6, 1.5; 1.1, 0.7 |
+| A publication's median at 1,000, ms | 55, 66; 62, 119; 51, 68 | 60, 66; 62, 70; 55, 74 |
+
+Goodput is 2.6% higher on average, which is within the noise. The medians rose from turn to turn with either build, and cannot show a difference of 3%.
 
 ## The shedder by itself
 
-In a model, 2,240 starts a second are offered to one shard. A pair is the share of its capacity that was used, and the starts that it had to refuse itself in a second. The last row was not built as it stands: the pause and the doubling were rounded.
+In a model, 2,240 starts a second are offered to one shard. A pair is the share of its capacity that was used, and the starts that it had to refuse itself in a second. The last row is what was built.
 
 | | 400 nodes, room for 100 | For 700 | For 2,000 in every other second | 12 nodes, room for 700 | For 2,000 in every other second |
 |---|---|---|---|---|---|
