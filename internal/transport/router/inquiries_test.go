@@ -99,7 +99,7 @@ func TestInquiriesAreBoundedAndRoutesTakeTurns(t *testing.T) {
 	r := newRig(t)
 	for group := range uint64(routes) {
 		rt := r.router.route(1000 + group)
-		rt.leader, rt.via, rt.term = 2, 2, 1
+		*rt = route{group: rt.group, leader: 2, via: 2, term: 1}
 		r.router.Send(&Request{To: Shard(rt.group), Kind: wire.Call_READ, Done: func(*wire.Reply) {}})
 	}
 	r.clock.Advance(ticks * tick)
