@@ -74,7 +74,11 @@ func (w *world) mustHaveHistory(runs []*endedRun, after string) {
 			continue
 		}
 		kept = append(kept, run.key)
-		w.must(proto.Equal(journal.GetJournal(), run.journal.GetJournal()), "after %s, the journal %v is %v", after, run.journal, journal)
+		restored := w.plan.restore != ""
+		w.must((journal.GetJournal().GetHistory() != 0) == restored, "after %s, a journal's history is %d", after, journal.GetJournal().GetHistory())
+		want := proto.CloneOf(run.journal.GetJournal())
+		want.History = journal.GetJournal().GetHistory()
+		w.must(proto.Equal(journal.GetJournal(), want), "after %s, the journal %v is %v", after, run.journal, journal)
 		w.must(w.sendUntilAnswered(run.start, w.nodes...).Key == run.key, "after %s, a repeat starts another instance", after)
 		w.must(run.start.Tenant != "" || w.journalIn("acme", run.key).Code == api.Code_NOT_FOUND, "after %s, a tenant reads another's journal", after)
 	}
