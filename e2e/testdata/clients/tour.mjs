@@ -17,6 +17,11 @@ assert.match(await client.getProcessDefinitionXml({ processDefinitionKey }, atOn
 assert.equal((await client.getStartProcessForm({ processDefinitionKey }, atOnce)).formId, "review");
 await client.getStatus();
 
+// The client's own check of a request takes no file.
+const uploader = createCamundaClient({ config: { CAMUNDA_SDK_VALIDATION: "req:none,res:strict" } });
+const { documentId, contentHash } = await uploader.createDocument({ file: new File(["three crates"], "invoice.txt", { type: "text/plain" }) });
+assert.equal(await client.getDocument({ documentId, contentHash }), "three crates");
+
 assert.equal((await client.createTenant({ tenantId: "acme", name: "Acme" })).name, "Acme");
 assert.equal((await client.updateTenant({ tenantId: "acme", name: "Acme Ltd", description: "Anvils" })).description, "Anvils");
 assert.equal((await client.getTenant({ tenantId: "acme" }, atOnce)).name, "Acme Ltd");
