@@ -12,8 +12,3 @@ func Fetch[T any](value *T) { fetch(unsafe.Pointer(value), unsafe.Sizeof(*value)
 
 // FetchBytes hints that all of b will be read.
 func FetchBytes(b []byte) { fetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
-
-// FetchAll hints that many of some values will be read.
-func FetchAll[T any](values []T) {
-	fetch(unsafe.Pointer(unsafe.SliceData(values)), uintptr(len(values))*unsafe.Sizeof(values[0]))
-}

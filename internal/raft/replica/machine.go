@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"iter"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
@@ -37,11 +36,6 @@ type Leaser interface {
 	// PassLeases encodes them for the TakeLeases of the next leader; see leaseWait.
 	PassLeases() []byte
 	TakeLeases([]byte)
-}
-
-// A ReadPrefetcher is a StateMachine that answers reads sooner if it is shown the bodies of the next few beforehand.
-type ReadPrefetcher interface {
-	LookAheadAtReads(bodies iter.Seq[[]byte])
 }
 
 // A Reply is called once with the outcome of a call, on any loop.

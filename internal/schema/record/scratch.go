@@ -31,8 +31,6 @@ const (
 	envelopeWait, envelopeAttempt, envelopeCausal    = 4, 5, 14
 	bufferNewest, bufferConsumers                    = 2, 4
 	consumerFirst, consumerAttemptTo                 = 2, 6
-
-	commandSlot, requestGetView, opKey, publishCorrelationKey = 2, 7, 1, 2
 )
 
 // firstField returns the number and the size of the field at the beginning of an encoded message, and its content.

@@ -1,7 +1,5 @@
 package store
 
-import "github.com/millrace-io/millrace/internal/platform/cpucache"
-
 // MostAhead is how many rows a Lookahead takes. It ignores any more, which would leave the cache before their use.
 const MostAhead = 48
 
@@ -40,15 +38,5 @@ func (l *Lookahead) Fetch() {
 		if !l.store.active.fetchCell(r.table, r.hash, int(r.bytes)) {
 			l.store.frozen.fetchCell(r.table, r.hash, int(r.bytes))
 		}
-	}
-}
-
-// mostFetchedSlots take as long to fetch in a row as a dozen do one by one.
-const mostFetchedSlots = 2048
-
-// FetchSlots has the processor fetch all the slots of a table that has few rows in memory.
-func (s *Store) FetchSlots(table byte) {
-	if t := s.active.tables[table]; t != nil && len(t.slots) <= mostFetchedSlots {
-		cpucache.FetchAll(t.slots)
 	}
 }
