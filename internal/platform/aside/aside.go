@@ -24,15 +24,6 @@ func WriteAtAndSync(f vfs.File, p []byte, offset int64) error {
 	return f.SyncData()
 }
 
-// A write of less than LeastHurriedBytes is a quiet node's, whose replies would only be delayed if its thread were told to go first.
-const LeastHurriedBytes = 16 << 10
-
-// An Overwrite is new data for the beginning of a file.
-type Overwrite struct {
-	File vfs.File
-	Data []byte
-}
-
 // A CachedReader is a file that stands in for the page cache, in a test.
 type CachedReader interface {
 	ReadCached(p []byte, offset int64) int

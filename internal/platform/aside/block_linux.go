@@ -23,13 +23,7 @@ type call struct {
 	data                  *byte
 	number, third, fourth uintptr
 	// thenSync has a write of third bytes followed by fdatasync, if it has written them all.
-	// synced then says that both have succeeded.
-	thenSync, synced bool
-	// hurried has the thread go first whenever the disk wakes it.
-	hurried bool
-	// next, if set, is made with nextFile once this write and its sync have succeeded. The results are then those of next.
-	next     *call
-	nextFile uintptr
+	thenSync bool
 }
 
 // block makes a call while another thread runs the other goroutines. The stack must not grow meanwhile.
@@ -39,18 +33,11 @@ type call struct {
 //go:noinline
 func block(fd uintptr, c *call) (n uintptr, errno syscall.Errno) {
 	entersyscallblock()
-	hurried := c.hurried && reschedule(unix.SCHED_BATCH, unix.SCHED_NORMAL, shortSliceNanoseconds)
-	for ; ; fd, c = c.nextFile, c.next {
-		n, _, errno = syscall.RawSyscall6(c.trap, fd, uintptr(unsafe.Pointer(c.data))+c.number, c.third, c.fourth, 0, 0)
-		if !c.thenSync || errno != 0 || n != c.third {
-			break
-		}
+	hurried := c.thenSync && c.third >= leastHurriedBytes && reschedule(unix.SCHED_BATCH, unix.SCHED_NORMAL, shortSliceNanoseconds)
+	n, _, errno = syscall.RawSyscall6(c.trap, fd, uintptr(unsafe.Pointer(c.data))+c.number, c.third, c.fourth, 0, 0)
+	if c.thenSync && errno == 0 && n == c.third {
 		for errno = syscall.EINTR; errno == syscall.EINTR; {
 			_, _, errno = syscall.RawSyscall6(syscall.SYS_FDATASYNC, fd, 0, 0, 0, 0, 0)
-		}
-		c.synced = errno == 0
-		if !c.synced || c.next == nil {
-			break
 		}
 	}
 	if hurried {
@@ -59,6 +46,9 @@ func block(fd uintptr, c *call) (n uintptr, errno syscall.Errno) {
 	exitsyscall()
 	return n, errno
 }
+
+// A write of less than leastHurriedBytes is a quiet node's, whose replies would only be delayed by it.
+const leastHurriedBytes = 16 << 10
 
 // A write with its sync goes to the disk up to three times, and needs the core for a moment after each. A node's threads do not
 // interrupt each other (see node.ShareCores), so it would wait for the end of a time slice each time. Linux lets an ordinary

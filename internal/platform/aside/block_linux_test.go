@@ -23,7 +23,7 @@ func TestAHurriedSyncLeavesItsThreadAsItWas(t *testing.T) {
 		}
 		before, err := unix.SchedGetAttr(0, 0)
 		require.NoError(t, err)
-		require.NoError(t, WriteAtAndSync(f, make([]byte, LeastHurriedBytes), 0))
+		require.NoError(t, WriteAtAndSync(f, make([]byte, leastHurriedBytes), 0))
 		after, err := unix.SchedGetAttr(0, 0)
 		require.NoError(t, err)
 		require.Equal(t, before, after)

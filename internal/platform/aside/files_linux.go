@@ -131,31 +131,8 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) writeAtAndSync(p []byte, offset int64) error {
-	_, err := f.transfer("write and sync", call{trap: unix.SYS_PWRITE64, thenSync: true, hurried: len(p) >= LeastHurriedBytes}, p, offset, io.ErrShortWrite)
+	_, err := f.transfer("write and sync", call{trap: unix.SYS_PWRITE64, thenSync: true}, p, offset, io.ErrShortWrite)
 	return err
-}
-
-// TryInTurn replaces the beginning of one file and syncs it, and then does so with a second, without waiting for a turn in between.
-// It reports whether all of that has succeeded. If not, any part of it may have been done, in that order.
-func TryInTurn(first, second Overwrite, hurried bool) bool {
-	a, isOurs := first.File.(*file)
-	b, isOursToo := second.File.(*file)
-	if !isOurs || !isOursToo {
-		return false
-	}
-	then := overwriting(second.Data)
-	both := overwriting(first.Data)
-	both.next = &then
-	both.hurried = hurried
-	_ = b.raw.Control(func(fd uintptr) { // If either is closed, nothing is synced.
-		both.nextFile = fd
-		_ = a.raw.Control(func(fd uintptr) { _, _ = block(fd, &both) })
-	})
-	return then.synced
-}
-
-func overwriting(data []byte) call {
-	return call{trap: unix.SYS_PWRITE64, data: unsafe.SliceData(data), third: uintptr(len(data)), thenSync: true}
 }
 
 func (f *file) Sync() error {

@@ -11,6 +11,3 @@ const Supported = false
 var FS = vfs.Default
 
 func readCached(uintptr, []byte, int64) int { return 0 }
-
-// TryInTurn does nothing on this platform, and reports false.
-func TryInTurn(_, _ Overwrite, _ bool) bool { return false }

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"os"
 	"syscall"
 
-	"github.com/millrace-io/millrace/internal/platform/aside"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
@@ -65,32 +63,14 @@ func decodeCommitRecord(data []byte) (r commitRecord, valid bool) {
 // run beside a Batch.Write but not beside itself, and can be called again after an error.
 func (l *Log) WriteCommitRecords(batches []*Batch) error {
 	last := batches[len(batches)-1]
-	record := commitRecordAt(last.segment, last.end)
+	if err := l.commitRecord.write(commitRecordAt(last.segment, last.end)); err != nil {
+		return l.cannotWrite(err)
+	}
 	for _, b := range batches {
 		l.external.recordBatch(b)
 		l.external.recordAttestations(b)
 	}
-	if knob != "0" && l.tryBothRecords(record, knob == "2" && last.bytes >= aside.LeastHurriedBytes) {
-		return nil
-	}
-	if err := l.commitRecord.write(record); err != nil {
-		return l.cannotWrite(err)
-	}
 	return l.external.save()
-}
-
-var knob = os.Getenv("KNOB")
-
-// tryBothRecords is the usual way to write both files. Every commit waits for them, and on a full core each return from the kernel
-// waits for a turn. It leaves all that is unusual to the caller, which then writes both again.
-func (l *Log) tryBothRecords(record commitRecord, hurried bool) bool {
-	if !l.external.unsaved || l.external.failing {
-		return false
-	}
-	own, isDirect := l.commitRecord.file.overwriting(record.encode())
-	external, isDirectToo := l.external.file.overwriting(l.external.encode())
-	l.external.unsaved = !isDirect || !isDirectToo || !aside.TryInTurn(own, external, hurried)
-	return !l.external.unsaved
 }
 
 type commitRecordFile struct {

@@ -105,17 +105,6 @@ func (f *syncedFile) writeBlocks(data []byte, offset int64, zeros int) error {
 	}
 }
 
-// overwriting returns the direct write that replaces the whole of a small file, and false if there is none.
-func (f *syncedFile) overwriting(data []byte) (aside.Overwrite, bool) {
-	size := (len(data) + blockBytes - 1) &^ (blockBytes - 1)
-	if !f.isOpen() || !f.direct || size > maxRoom {
-		return aside.Overwrite{}, false
-	}
-	blocks := f.aligned(blockBytes + size)[blockBytes:][:size]
-	clear(blocks[copy(blocks, data):])
-	return aside.Overwrite{File: f.file, Data: blocks}, true
-}
-
 func (f *syncedFile) advance(data []byte, offset int64) {
 	f.end = offset + int64(len(data))
 	if tail := int(f.end % blockBytes); f.direct {

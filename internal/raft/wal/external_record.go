@@ -153,15 +153,11 @@ func (f *externalFile) overwrite() error {
 			return err
 		}
 	}
-	return f.file.write(f.encode(), 0, 0)
-}
-
-func (f *externalFile) encode() []byte {
 	f.buffer = f.buffer[:0]
 	for _, r := range f.records {
 		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), r.attestation.last.index, r.attestation.last.term, r.attestation.digest)
 	}
-	return f.buffer
+	return f.file.write(f.buffer, 0, 0)
 }
 
 func (f *externalFile) open() error {
