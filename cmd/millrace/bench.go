@@ -117,6 +117,9 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 		cfg.Residents = bench.SeasonResidents
 		f.Lookup("residents").DefValue = strconv.Itoa(cfg.Residents)
 	}
+	if s.Name == bench.Faults {
+		f.StringSliceVar(&cfg.Faults, "faults", bench.FaultNames(), "the faults, in their order")
+	}
 	if s.Timers > 0 {
 		f.IntVar(&cfg.Timers, "timers", s.Timers, "how many timers are due at once")
 	}

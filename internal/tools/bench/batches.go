@@ -168,6 +168,18 @@ type window struct {
 	from time.Time
 	// until is nil while the period lasts.
 	until atomic.Pointer[time.Time]
+	// These two are nil unless the period is that of a fault.
+	previous *window
+	trouble  *trouble
+}
+
+// windowAt returns the window that covers a time, or nil.
+func (m *meter) windowAt(planned time.Time) *window {
+	w := m.window.Load()
+	for w != nil && !w.covers(planned) {
+		w = w.previous
+	}
+	return w
 }
 
 func (w *window) covers(planned time.Time) bool {

@@ -62,6 +62,8 @@ type Config struct {
 	Payload int
 	// Wait is that of a season's shipments and residents, and zero in other scenarios.
 	Wait time.Duration
+	// Faults names those that follow each other, and is empty in other scenarios.
+	Faults []string
 	// Night is nil unless a night is loaded or run.
 	Night *NightConfig
 

@@ -137,6 +137,8 @@ type meter struct {
 	Outages  []Outage          `json:"outages,omitempty"`
 	// Only a season has these.
 	Generations []Generation `json:"generations,omitempty"`
+	// Only a run with faults has these.
+	Faults []FaultFigures `json:"faults,omitempty"`
 }
 
 func newMeter() *meter {
@@ -180,7 +182,7 @@ func (m *meter) tallyPlanned(k kind, planned time.Time, update func(*tally)) {
 		return
 	}
 	m.tally(k, update)
-	if w := m.window.Load(); w != nil && w.covers(planned) {
+	if w := m.windowAt(planned); w != nil {
 		w.tally(k, update)
 	}
 	if k != kindActivate && k != kindBurst {
@@ -239,6 +241,7 @@ func (m *meter) absorb(other *meter) {
 		m.during(m.Night.At.Add(time.Duration(second)*time.Second), func(s *moment) { s.absorb(theirs) })
 	}
 	m.absorbGenerations(other.Generations)
+	m.Faults = append(m.Faults, other.Faults...)
 	m.Outages = append(m.Outages, other.Outages...)
 	for c, n := range other.Counts {
 		m.Counts[c] += n

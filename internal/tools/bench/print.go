@@ -16,6 +16,7 @@ func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintf(w, "%s: %.0f a second for %gs on %d nodes, over %s\n\n", r.Scenario, r.Rate, r.Seconds, r.Nodes, r.Protocol)
 	r.printTotals(w)
 	r.printScenario(w)
+	printFaults(w, r.Faults)
 	r.printRequests(w)
 	r.printNodes(w)
 	fmt.Fprintf(w, "\nlimits\t%s\n", cmp.Or(strings.Join(r.Missed, "; "), "all kept"))

@@ -91,6 +91,7 @@ type Report struct {
 	*BatchFigures
 	*NightFigures
 	*SeasonFigures
+	Faults []FaultFigures `json:"faults,omitempty"`
 
 	NodeLoads []NodeLoad `json:"nodeLoads,omitempty"`
 	Busiest   *NodeLoad  `json:"busiestNode,omitempty"`
@@ -231,6 +232,7 @@ func (r *Report) addScenarioFigures(m *meter) {
 	samples := m.Samples
 	r.BurstJobsMs = round(samples[burstDone].Max - samples[burstDone].Min)
 	r.ShareOfShipments = round(samples[shareOfShipments].Max)
+	r.Faults = m.Faults
 	idle := r.Requests[kindIdleRun]
 	half := r.Requests[kindHalfRateRun]
 	if idle.Sent+half.Sent > 0 {
@@ -315,7 +317,7 @@ const strainedDelay = 5 * time.Millisecond
 func (r *Report) missedLimits() (missed []string) {
 	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
 		switch {
-		case !k.judged() || r.NightFigures != nil:
+		case !k.judged() || r.NightFigures != nil || r.Faults != nil:
 		case r.BatchFigures != nil:
 			missed = append(missed, r.Requests[k].missedOf(k, batchLimit)...)
 		default:
@@ -324,6 +326,9 @@ func (r *Report) missedLimits() (missed []string) {
 	}
 	if r.NightFigures != nil {
 		missed = r.NightFigures.missedLimits()
+	}
+	for _, f := range r.Faults {
+		missed = append(missed, f.missedLimits()...)
 	}
 	over := func(value float64, limit time.Duration, format string) {
 		if value > millis(limit) {

@@ -119,19 +119,19 @@ func (r *run) startServers() (*servers, error) {
 	cpus := localcluster.AllowedCPUs()
 	nodes := r.cfg.Nodes
 	s := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}
-	cfg := localcluster.Config{Nodes: nodes, Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
+	cfg := localcluster.Config{Nodes: nodes, Spares: r.cfg.spareNodes(), Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
 	each := max(1, r.cfg.NodeCores)
 	if r.wait > 0 {
 		cfg.Memory = memory.Bytes(each * seasonMemory)
 	}
-	if !r.cfg.Unpinned && 0 < nodes && nodes*each < len(cpus) {
+	if pinned := (nodes + cfg.Spares) * each; !r.cfg.Unpinned && 0 < nodes && pinned < len(cpus) {
 		s.cores = nodes * each
-		cfg.CPUs = cpus[:s.cores]
+		cfg.CPUs = cpus[:pinned]
 		cfg.CoresPerNode = each
-		if err := localcluster.PinSelf(cpus[s.cores:]); err != nil {
+		if err := localcluster.PinSelf(cpus[pinned:]); err != nil {
 			return nil, err
 		}
-		r.say("starting %d nodes on cores %v, %d each; the generator has %v", nodes, cfg.CPUs, each, cpus[s.cores:])
+		r.say("starting %d nodes on cores %v, %d each; the generator has %v", nodes, cfg.CPUs, each, cpus[pinned:])
 	} else {
 		r.say("starting %d nodes, which share %d cores with the generator", nodes, s.cores)
 	}
