@@ -58,7 +58,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 	rest.HandleSelf(mux, &self{engine: box.Engine, logger: c.Logger})
 	rest.HandleSandbox(mux, settling{box})
 	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, api.RoleRead, serve) })
-	clients.serve(backend, backend, box.BatchInterval, mux, rules.Rules, func(err error) { stop(fatalError{err}) })
+	clients.serve(backend, backend, box.BatchInterval, mux, rules.Rules, true, func(err error) { stop(fatalError{err}) })
 	ready(config.HTTPAddress, config.GRPCAddress)
 
 	<-ctx.Done()

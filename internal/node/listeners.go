@@ -34,9 +34,10 @@ type listeners struct {
 	// documents returns nil on a node without a store for them.
 	documents func(api.Backend) *documents.Service
 
-	routes *rest.Mux
-	http   *serve.HTTP
-	grpc   *rpc.Server
+	routes  *rest.Mux
+	http    *serve.HTTP
+	grpc    *rpc.Server
+	streams *stream.Server
 	// endWaits end the streams and polls that would otherwise stay open for as long as a client likes.
 	endWaits []func()
 }
@@ -84,15 +85,18 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	store := l.documents(unary)
 	l.routes.ServeDocuments(store)
 	meter.watchDocuments(store)
-	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
+	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, false, stop)
+	e.WatchReadiness(l.streams.SetReady)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }
 
 // serve starts the batching stream on backend, Zeebe's gateway on unary, and the HTTP server on handler.
-func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, stop func(error)) {
+func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.Duration, handler http.Handler, rules serve.Rules, ready bool, stop func(error)) {
 	rules.Linger = func() time.Duration { return loop.Linger(batchInterval()) }
 	l.grpc = rules.GRPC(callRoles, rules.Linger)
-	l.endWaits = []func(){stream.Register(l.grpc, backend, batchInterval), zeebe.Register(l.grpc, unary)}
+	l.streams = stream.Register(l.grpc, backend, batchInterval)
+	l.streams.SetReady(ready)
+	l.endWaits = []func(){l.streams.Drain, zeebe.Register(l.grpc, unary)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()
 	go func() { stop(l.http.Serve(l.httpListener)) }()

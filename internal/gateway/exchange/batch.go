@@ -14,8 +14,8 @@ const (
 	// items their tags.
 	itemField = 1
 	tagField  = 1
-	// lingerField is in ResponseBatch alone.
-	lingerField = 2
+	// These are in ResponseBatch alone.
+	lingerField, unreadyField = 2, 3
 
 	// batchBytes is the size at which a batch is sent. Its last item may exceed it.
 	batchBytes = 256 << 10
@@ -66,7 +66,9 @@ type Writer struct {
 	Stream interface{ SendMsg(any) error }
 	// Linger, if set, is what each batch asks of the other end.
 	Linger time.Duration
-	batch  Raw
+	// Unready is what each batch says of a node.
+	Unready bool
+	batch   Raw
 }
 
 // Add appends item under tag, and sends the batch if that fills it. The item is
@@ -105,6 +107,9 @@ func (w *Writer) Flush() error {
 	}
 	if w.Linger > 0 {
 		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, lingerField, protowire.VarintType), uint64(w.Linger.Microseconds()))
+	}
+	if w.Unready {
+		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, unreadyField, protowire.VarintType), 1)
 	}
 	err := w.Stream.SendMsg(w.batch)
 	buffers.Put(w.batch)

@@ -37,6 +37,9 @@ type pooled struct {
 	shunned atomic.Uint32
 	// down is set from a failure until a probe is answered. Calls avoid the line meanwhile, so that only the probe waits on it.
 	down, examined atomic.Bool
+	// spared says that calls avoid the line because its node is not ready. It is then probed, last at probedAt.
+	spared   atomic.Bool
+	probedAt time.Time
 	// took and calls are fading sums, in nanoseconds and calls. They belong to look.
 	took, calls float64
 }
@@ -71,15 +74,15 @@ func (p *Pool) Pick() (at int) {
 	return at
 }
 
-// Prefer returns at, modulo the number of lines. If that one is down, it draws at random among those that are up, so that no neighbour gets a double share.
+// Prefer returns at, modulo the number of lines. If that one is avoided, it draws at random among the others, so that no neighbour gets a double share.
 func (p *Pool) Prefer(at int) int {
 	at %= len(p.lines)
-	if !p.lines[at].down.Load() {
+	if !p.lines[at].avoided() {
 		return at
 	}
 	up := 0
 	for i, line := range p.lines {
-		if !line.down.Load() {
+		if !line.avoided() {
 			up++
 			if rand.N(up) == 0 {
 				at = i
@@ -87,6 +90,36 @@ func (p *Pool) Prefer(at int) int {
 		}
 	}
 	return at
+}
+
+func (l *pooled) avoided() bool { return l.down.Load() || l.spared.Load() }
+
+// mayAvoidUnready reports whether at least half of the lines would be left. Fewer could not bear the load.
+func (p *Pool) mayAvoidUnready() bool {
+	unfit := 0
+	for _, line := range p.lines {
+		if line.down.Load() || line.unready.Load() {
+			unfit++
+		}
+	}
+	return 2*unfit <= len(p.lines)
+}
+
+// spareUnready does what a load balancer does with a node's /readyz.
+func (p *Pool) spareUnready() {
+	may := p.mayAvoidUnready()
+	for _, line := range p.lines {
+		spared := may && line.unready.Load()
+		line.spared.Store(spared)
+		if spared && !line.down.Load() && time.Since(line.probedAt) >= probeInterval {
+			line.probedAt = time.Now()
+			go func() {
+				if !line.answersProbe() {
+					p.fail(line)
+				}
+			}()
+		}
+	}
 }
 
 func (p *Pool) look() {
@@ -103,6 +136,7 @@ func (p *Pool) look() {
 			usedAt = time.Now()
 		}
 		p.steer()
+		p.spareUnready()
 		p.findSilent()
 	}
 }

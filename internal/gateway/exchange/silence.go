@@ -16,12 +16,15 @@ const (
 )
 
 // Fail says that a line has not answered. It gets no calls until it answers a probe.
-func (p *Pool) Fail(at int) {
-	if line := p.lines[at]; line.down.CompareAndSwap(false, true) {
+func (p *Pool) Fail(at int) { p.fail(p.lines[at]) }
+
+func (p *Pool) fail(line *pooled) {
+	if line.down.CompareAndSwap(false, true) {
 		go func() {
 			for !line.answersProbe() && line.Open.Err() == nil {
 				time.Sleep(probeInterval)
 			}
+			line.spared.Store(line.unready.Load() && p.mayAvoidUnready())
 			line.down.Store(false)
 		}()
 	}

@@ -62,7 +62,7 @@ func openStream(n *Line) *stream {
 			s.fail(err)
 			return
 		}
-		go func() { s.fail(s.receive(rpc)) }()
+		go func() { s.fail(s.receive(n, rpc)) }()
 		linger := func() time.Duration { return n.Linger }
 		if n.Linger < 0 {
 			linger = func() time.Duration { return min(time.Duration(s.asked.Load())*time.Microsecond, maxLinger) }
@@ -222,13 +222,14 @@ func (s *stream) markSent(tags []uint64) []*attempt {
 	return attempts
 }
 
-func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
+func (s *stream) receive(n *Line, rpc api.Millrace_ExchangeClient) error {
 	for {
 		batch, err := rpc.Recv()
 		if err != nil {
 			return err
 		}
 		s.asked.Store(batch.LingerMicroseconds)
+		n.unready.Store(batch.Unready)
 		for i, a := range s.removeAnswered(batch.Responses) {
 			if a != nil {
 				a.done(batch.Responses[i], true)

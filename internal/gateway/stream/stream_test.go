@@ -137,7 +137,7 @@ func TestADrainingStreamRefusesNewRequestsAtOnce(t *testing.T) {
 	held := make(chan func(*api.Response), 1)
 	listener := bufconn.Listen(1 << 20)
 	server := rpc.NewServer(rpc.Config{})
-	drain := Register(server, gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) { held <- done }), gatewaytest.BatchInterval)
+	drain := Register(server, gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) { held <- done }), gatewaytest.BatchInterval).Drain
 	go server.Serve(listener)
 	defer server.Stop()
 	conn, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),

@@ -94,6 +94,7 @@ func (s *Elector) OnLeaderHeard(leader, term uint64, now time.Duration) {
 		s.knownSince = now
 	} else if gap := now - s.heardAt; gap < maxElectionTimeout*Tick {
 		s.machine.lateLeader.note(gap - Tick)
+		s.longestGap.note(gap)
 	}
 	s.heardAt = now
 	s.silence = 0
@@ -101,14 +102,20 @@ func (s *Elector) OnLeaderHeard(leader, term uint64, now time.Duration) {
 	s.balloted = false
 	s.campaignedEarly = false
 	s.voteTicks = 0
-	// The followers take their turns in the order of the members, except that a slow one lets the other go first.
-	s.campaignAt = s.machine.electionTimeout() + s.rank(s.self)
-	if s.rank(leader) < s.rank(s.self) {
-		s.campaignAt--
+	s.checks = 0
+	s.campaignAt = s.machine.electionTimeout() + s.turnAfter(leader)
+}
+
+// turnAfter has a leader's followers take their turns in the order of the members, except that a slow one lets the other go first.
+func (s *Elector) turnAfter(leader uint64) int {
+	turn := s.rank(s.self)
+	if s.rank(leader) < turn {
+		turn--
 	}
 	if s.slow {
-		s.campaignAt += 2
+		turn += 2
 	}
+	return turn
 }
 
 func (e *election) clearSuspicion() {
@@ -271,6 +278,7 @@ func (s *Elector) tickElection(f *Facts, d *Decision) {
 	// Both followers have forgotten a silent leader by the time that the first campaigns.
 	d.Forget = s.silence >= s.machine.electionTimeout()-1
 	s.watchLeader(f, d)
+	s.setCheckLimit(f)
 	if s.silence >= s.campaignAt {
 		d.Campaign = s.attempt()
 	}

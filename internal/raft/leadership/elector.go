@@ -19,7 +19,8 @@
 //  2. A leader whose delay stays much longer than a follower's passes the lead to it (transfer.go). The preferred
 //     replica, which is the first member, asks for the lead once it has been about as quick for a while.
 //  3. A leader may be too far gone for that. So followers elect another if it is silent, if its process has
-//     ended, or if both get answers from each other far sooner than from it (election.go).
+//     ended, or if both get answers from each other far sooner than from it (election.go). A busy one has
+//     less time to be silent (silence.go).
 //
 // Ticks stop while the process does. So a node that wakes from a pause reads its messages before it gives up on its leader.
 package leadership
@@ -57,6 +58,8 @@ type Peer struct {
 	Condition
 	// Link is how long it now takes to get an answer from its node.
 	Link time.Duration
+	// RoundTrip is the shortest that it has lately taken.
+	RoundTrip time.Duration
 	// Able says that it is in touch, and has no impairment.
 	Able bool
 	// HasLog says that it has all that the leader has stored, and Streamed that it is sent each new entry at once.
@@ -125,6 +128,7 @@ type Elector struct {
 	heldUp float64
 
 	election
+	silenceWatch
 	gauge
 	transferState
 }
@@ -177,6 +181,7 @@ func (s *Elector) Tick(f Facts) (d Decision) {
 	now := s.measure(&f)
 	if f.Leading {
 		s.election.onLeading()
+		s.checkLimit = 0
 		s.tickAsLeader(&f, now, &d)
 	} else {
 		s.tickElection(&f, &d)

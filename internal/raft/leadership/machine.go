@@ -19,7 +19,9 @@ type Machine struct {
 	now, elapsed time.Duration
 	// lateTick and lateLeader are the longest that a tick and a leader's message have lately been late.
 	lateTick, lateLeader recentLateness
-	cores                uint64
+	// wakingUntil is a while after a tick that was later than the election timeout.
+	wakingUntil time.Duration
+	cores       uint64
 	// work is that of all the electors, in each tick and for each core, and busy the time that it took.
 	work, nextWork uint64
 	busy, nextBusy time.Duration
@@ -61,6 +63,9 @@ func (m *Machine) Tick(now time.Duration, cores int, others Load) {
 	m.lateTick.fade()
 	m.lateLeader.fade()
 	m.lateTick.note(m.lateness())
+	if m.elapsed > minElectionTimeout*Tick {
+		m.wakingUntil = now + ballotTicks*Tick
+	}
 	m.ownBacklog -= m.ownBacklog / worstTicks
 	m.backlog = max(m.ownBacklog, others.backlog)
 	m.work = m.nextWork + others.work

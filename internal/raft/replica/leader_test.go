@@ -45,10 +45,10 @@ func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 	proposeNext(&q, 7)
 	q.add(cheap, []byte("b"), got.of("queued"), 0)
 	for range stuckTicks {
-		q.tick(0, 0)
+		q.tick(0, 0, refuse)
 	}
 	require.Empty(t, got)
-	q.tick(0, 0)
+	q.tick(0, 0, refuse)
 	require.Equal(t, answers{"queued": wire.Reply_NOT_LEADER}, got)
 	require.Empty(t, q.onCommitted(6).replies)
 	require.Len(t, q.onCommitted(7).replies, 1)

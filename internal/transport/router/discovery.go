@@ -34,8 +34,8 @@ const (
 	directSearch = 4 * tick
 	// checkRouteAfter is how long a call goes without an answer before its route is checked.
 	checkRouteAfter = time.Second
-	// lateAfter is how long an acknowledgement may take before its node is late.
-	lateAfter = 250 * time.Millisecond
+	// lateAfter is how long an acknowledgement may take beyond the round trip before its node is late, up to longestLateness in all.
+	lateAfter, longestLateness = 100 * time.Millisecond, 250 * time.Millisecond
 	// pingsPerTick is how many pings a replica is to get in a tick, if all nodes look for its leader.
 	pingsPerTick = 32
 )
@@ -73,13 +73,17 @@ func (r *Router) pingInterval() time.Duration {
 	return tick * time.Duration(1+(r.ShardMap().NodeCount()-1)/pingsPerTick)
 }
 
-// holdTime returns how long a replica holds a ping. In a small cluster pings are repeated at every tick, so
-// none is held.
-func (r *Router) holdTime() time.Duration {
-	if interval := r.pingInterval(); interval > tick {
-		return interval + tick
+// holdTime returns how long a replica holds a ping.
+func (r *Router) holdTime() time.Duration { return r.pingInterval() + tick }
+
+// LeaderChanged says that this node's replica of a group has heard of a new leader, or has begun to serve. Neither the
+// pings that it holds nor this node's own calls then wait for a tick.
+func (r *Router) LeaderChanged(group uint64) {
+	r.reviewHeldPings()
+	if route := r.routes[group]; route != nil && !route.moved && route.leader != r.Replicas.Leader(group) {
+		route.hasStranded = true
+		r.pingReplicas(route)
 	}
-	return 0
 }
 
 // park holds a request until a ping finds the leader, or the group is found to be down.
@@ -180,7 +184,14 @@ func (r *Router) checkRoute(route *route) {
 	}
 }
 
-func (r *Router) isLate(node uint64) bool { return r.Transport.Unanswered(node) > lateAfter }
+func (r *Router) isLate(node uint64) bool {
+	unanswered := r.Transport.Unanswered(node)
+	if unanswered <= lateAfter {
+		return false
+	}
+	roundTrip, _ := r.Transport.RoundTrip(node)
+	return unanswered > lateAfter+min(roundTrip, longestLateness-lateAfter)
+}
 
 func (r *Router) pingReplicas(route *route) {
 	route.pingsHeldUntil = r.Runtime.Now() + r.holdTime()
