@@ -86,7 +86,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	l.routes.ServeDocuments(store)
 	meter.watchDocuments(store)
 	l.serve(backend, unary, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, false, stop)
-	e.WatchReadiness(l.streams.SetReady)
+	e.WatchFitness(l.streams.SetFitness)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }
 
@@ -95,7 +95,7 @@ func (l *listeners) serve(backend, unary api.Backend, batchInterval func() time.
 	rules.Linger = func() time.Duration { return loop.Linger(batchInterval()) }
 	l.grpc = rules.GRPC(callRoles, rules.Linger)
 	l.streams = stream.Register(l.grpc, backend, batchInterval)
-	l.streams.SetReady(ready)
+	l.streams.SetFitness(ready, 0)
 	l.endWaits = []func(){l.streams.Drain, zeebe.Register(l.grpc, unary)}
 	l.http = rules.HTTP(handler)
 	go func() { stop(l.grpc.Serve(l.grpcListener)) }()

@@ -7,7 +7,8 @@ import "time"
 const purgeEvery, purgeRows = 20 * time.Millisecond, 1000
 
 func (h *Host) purge() {
+	began := h.Runtime.Now()
 	if h.Env.BackedUp() || h.Env.Store().Purge(purgeRows) {
-		h.Loop.After(purgeEvery, h.purge)
+		h.Loop.After(max(purgeEvery, h.Env.PauseAfter(h.Runtime.Now()-began)), h.purge)
 	}
 }

@@ -169,20 +169,21 @@ func (r *rig) After(d time.Duration, f func()) {
 	r.clock.After(d, f)
 }
 
-func (r *rig) Loop() loop.Loop                { return r }
-func (r *rig) Store() *store.Store            { return r.rows }
-func (r *rig) Now() int64                     { return r.clock.Wall().UnixMilli() }
-func (r *rig) Settled() bool                  { return true }
-func (*rig) HasTime() bool                    { return true }
-func (r *rig) WallOffset() int64              { return 0 }
-func (r *rig) Pace() flow.Pace                { return r.pace }
-func (r *rig) Crowded() bool                  { return r.crowded }
-func (r *rig) ReportBurst()                   { r.bursts++ }
-func (r *rig) BackedUp() bool                 { return r.backedUp }
-func (r *rig) LowOnDisk() bool                { return r.lowOnDisk }
-func (*rig) NearlyFull() bool                 { return false }
-func (r *rig) ReportLateness(d time.Duration) { r.lateness = d }
-func (*rig) CountReplies(int, int)            {}
+func (r *rig) Loop() loop.Loop                        { return r }
+func (r *rig) Store() *store.Store                    { return r.rows }
+func (r *rig) Now() int64                             { return r.clock.Wall().UnixMilli() }
+func (r *rig) Settled() bool                          { return true }
+func (*rig) HasTime() bool                            { return true }
+func (r *rig) WallOffset() int64                      { return 0 }
+func (r *rig) Pace() flow.Pace                        { return r.pace }
+func (r *rig) PauseAfter(time.Duration) time.Duration { return 0 }
+func (r *rig) Crowded() bool                          { return r.crowded }
+func (r *rig) ReportBurst()                           { r.bursts++ }
+func (r *rig) BackedUp() bool                         { return r.backedUp }
+func (r *rig) LowOnDisk() bool                        { return r.lowOnDisk }
+func (*rig) NearlyFull() bool                         { return false }
+func (r *rig) ReportLateness(d time.Duration)         { r.lateness = d }
+func (*rig) CountReplies(int, int)                    {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 

@@ -13,23 +13,36 @@ const (
 )
 
 // scheduleView arranges for the view to advance, if it has anything to do.
-func (h *Host) scheduleView() {
+func (h *Host) scheduleView() { h.scheduleViewAfter(viewPause) }
+
+func (h *Host) scheduleViewAfter(pause time.Duration) {
 	h.config.Counters.setViewLag(h.ID, h.View.Lag())
 	if h.viewScheduled || h.ViewPaused || h.View.Idle() {
 		return
 	}
 	wait := viewEvery
 	if h.View.Busy() {
-		wait = viewPause
+		wait = pause
 	}
 	h.viewScheduled = true
 	h.Loop.After(wait, func() {
 		h.viewScheduled = false
 		if !h.ViewPaused {
-			h.View.Advance()
-			h.scheduleView()
+			h.advanceView()
 		}
 	})
+}
+
+// advanceView gives only spare time to a view that is being made anew, as after a split. One that is behind must keep up.
+func (h *Host) advanceView() {
+	isDeferrable := h.View.Busy() && !h.View.Behind()
+	began := h.Runtime.Now()
+	h.View.Advance()
+	pause := viewPause
+	if isDeferrable {
+		pause = max(pause, h.Env.PauseAfter(h.Runtime.Now()-began))
+	}
+	h.scheduleViewAfter(pause)
 }
 
 // totalsEvery is how often a leader reports its view's totals for the metrics.

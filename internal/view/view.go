@@ -134,11 +134,15 @@ func (v *View) Lag() uint64 { return v.shard.LastChange() - v.state.Cursor }
 // Rebuilding reports whether a new index or new statistics are being made, other than at leisure.
 func (v *View) Rebuilding() bool { return v.building != nil || v.statistics.recountsUrgently() }
 
+// Behind reports whether some steps have to be read from their journals, because they are not queued.
+func (v *View) Behind() bool {
+	return v.overflowed || v.state.Cursor < v.pendingFrom || v.statistics.behind()
+}
+
 // Busy reports whether Advance has more to do than to take in new steps.
 func (v *View) Busy() bool {
-	behind := v.overflowed || v.state.Cursor < v.pendingFrom
 	hasNewSettings := v.checkedSettings != v.shard.ProcessSettingsVersion()
-	return behind || hasNewSettings || v.Rebuilding() || !v.Countable() || v.hasOldRows || v.statistics.busy()
+	return v.Behind() || hasNewSettings || v.Rebuilding() || !v.Countable() || v.hasOldRows || v.statistics.busy()
 }
 
 // Idle reports whether Advance has nothing to do at all, not even what can wait.

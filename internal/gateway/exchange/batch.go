@@ -15,7 +15,7 @@ const (
 	itemField = 1
 	tagField  = 1
 	// These are in ResponseBatch alone.
-	lingerField, unreadyField = 2, 3
+	lingerField, unreadyField, loadField = 2, 3, 4
 
 	// batchBytes is the size at which a batch is sent. Its last item may exceed it.
 	batchBytes = 256 << 10
@@ -66,9 +66,10 @@ type Writer struct {
 	Stream interface{ SendMsg(any) error }
 	// Linger, if set, is what each batch asks of the other end.
 	Linger time.Duration
-	// Unready is what each batch says of a node.
-	Unready bool
-	batch   Raw
+	// Unready and LoadPercent are what each batch says of a node.
+	Unready     bool
+	LoadPercent uint32
+	batch       Raw
 }
 
 // Add appends item under tag, and sends the batch if that fills it. The item is
@@ -105,14 +106,17 @@ func (w *Writer) Flush() error {
 	if len(w.batch) == 0 {
 		return nil
 	}
-	if w.Linger > 0 {
-		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, lingerField, protowire.VarintType), uint64(w.Linger.Microseconds()))
-	}
-	if w.Unready {
-		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, unreadyField, protowire.VarintType), 1)
-	}
+	w.addNumber(lingerField, uint64(w.Linger.Microseconds()))
+	w.addNumber(unreadyField, protowire.EncodeBool(w.Unready))
+	w.addNumber(loadField, uint64(w.LoadPercent))
 	err := w.Stream.SendMsg(w.batch)
 	buffers.Put(w.batch)
 	w.batch = nil
 	return err
+}
+
+func (w *Writer) addNumber(field protowire.Number, value uint64) {
+	if value != 0 {
+		w.batch = protowire.AppendVarint(protowire.AppendTag(w.batch, field, protowire.VarintType), value)
+	}
 }

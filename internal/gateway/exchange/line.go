@@ -26,8 +26,9 @@ type Line struct {
 	// Linger is the least time between two batches, on average. If it is negative, the node chooses.
 	Linger time.Duration
 
-	// unready is what the node last said of itself.
-	unready atomic.Bool
+	// These two are what the node last said of itself.
+	unready     atomic.Bool
+	loadPercent atomic.Uint32
 	// current is replaced only under mu.
 	mu      sync.Mutex
 	current atomic.Pointer[stream]

@@ -18,6 +18,9 @@ const (
 	steerScale, leastShare = 0.12, 0.02
 	// Differences of up to unnoticed do not count, and the others count in full only after many more than fewCalls.
 	unnoticed, fewCalls = 2 * time.Millisecond, 5
+	// A node that is over fullLoad percent busy also loses a factor of e for each loadScale by which it is busier than the median one,
+	// beyond loadNoise. Its latency would not tell, since the calls through all nodes wait for the shards that it leads.
+	fullLoad, loadScale, loadNoise = 80, 15, 3
 )
 
 // A Pool spreads calls over the lines to some nodes, and gives fewer to those that are slow. It knows nothing of shards.
@@ -145,7 +148,7 @@ func (p *Pool) open() context.Context { return p.lines[0].Open }
 
 func (p *Pool) steer() {
 	const kept = 1 - float64(lookEvery)/float64(latencyMemory)
-	var latencies []float64
+	var latencies, loads []float64
 	for _, line := range p.lines {
 		took, calls := line.takeLatencies()
 		line.took = kept*line.took + float64(took)
@@ -153,12 +156,19 @@ func (p *Pool) steer() {
 		if line.calls >= 1 {
 			latencies = append(latencies, line.latency())
 		}
+		if !line.avoided() {
+			loads = append(loads, float64(line.loadPercent.Load()))
+		}
 	}
 	slices.Sort(latencies)
+	slices.Sort(loads)
 	for _, line := range p.lines {
 		share := 1.0
 		if line.calls >= 1 {
 			share = shareOf(line.latency(), latencies[(len(latencies)-1)/2], line.calls)
+		}
+		if len(loads) > 0 {
+			share = min(share, shareAtLoad(float64(line.loadPercent.Load()), loads[(len(loads)-1)/2]))
 		}
 		line.shunned.Store(uint32((1 - share) * math.MaxUint32))
 	}
@@ -170,4 +180,10 @@ func (l *pooled) latency() float64 { return l.took / max(1, l.calls) }
 func shareOf(own, usual, calls float64) float64 {
 	excess := max(0, own-usual-float64(unnoticed)) / max(1, usual) * calls / (calls + fewCalls)
 	return max(leastShare, math.Exp(-excess/steerScale))
+}
+
+// shareAtLoad is given the load of a line's node, and that of the median one.
+func shareAtLoad(own, usual float64) float64 {
+	excess := min(own-usual-loadNoise, 2*(own-fullLoad))
+	return max(leastShare, math.Exp(-max(0, excess)/loadScale))
 }

@@ -230,6 +230,7 @@ func (s *stream) receive(n *Line, rpc api.Millrace_ExchangeClient) error {
 		}
 		s.asked.Store(batch.LingerMicroseconds)
 		n.unready.Store(batch.Unready)
+		n.loadPercent.Store(batch.LoadPercent)
 		for i, a := range s.removeAnswered(batch.Responses) {
 			if a != nil {
 				a.done(batch.Responses[i], true)

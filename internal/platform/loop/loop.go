@@ -19,6 +19,8 @@ type Runtime interface {
 	// BatchInterval is how long work should gather before it is sent or proposed. It grows with the
 	// load.
 	BatchInterval() time.Duration
+	// Load is the share of the node's cores that has been busy in the last few tenths of a second.
+	Load() float64
 	// CoreShare is the part of a core that a loop gets if it is always busy.
 	CoreShare() float64
 	// Yield is for a long function to call every millisecond or so, to let other loops and threads run.

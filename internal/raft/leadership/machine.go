@@ -64,7 +64,7 @@ func (m *Machine) Tick(now time.Duration, cores int, others Load) {
 	m.lateLeader.fade()
 	m.lateTick.note(m.lateness())
 	if m.elapsed > minElectionTimeout*Tick {
-		m.wakingUntil = now + ballotTicks*Tick
+		m.wakingUntil = now + minElectionTimeout*Tick
 	}
 	m.ownBacklog -= m.ownBacklog / worstTicks
 	m.backlog = max(m.ownBacklog, others.backlog)

@@ -67,8 +67,9 @@ func (s *Elector) Check(heard bool) (d Decision) {
 	return d
 }
 
-// MayBeDeposed reports whether the node has just been held up for so long that its followers may have elected another.
-func (s *Elector) MayBeDeposed(now time.Duration) bool {
+// HasJustWoken reports whether the node has just stood still for so long that the others may have gone on without it. It has yet to
+// hear of that.
+func (s *Elector) HasJustWoken(now time.Duration) bool {
 	m := s.machine
 	return len(s.members) > 1 && m.cores != 0 && (now-m.now > minElectionTimeout*Tick || now < m.wakingUntil)
 }

@@ -50,6 +50,7 @@ type common struct {
 
 	checkpointBytes atomic.Int64
 	load            nodeLoad
+	spare           loop.SpareTime
 	loads           laneLoads
 	agreed          agreedClock
 	space           freeSpace
@@ -73,6 +74,8 @@ func NewHosts(count lane.Count, stripe func(group uint64) lane.Stripe, configs [
 	}
 	hs.readers = newReaders(runtime)
 	hs.load.runtime = runtime
+	hs.spare.Runtime = runtime
+	hs.spare.Cores = control.Cores
 	hs.paces.bySource = map[uint64]*transferPace{}
 	for id, config := range configs {
 		hs.lanes = append(hs.lanes, newHost(hs, lane.ID(id), config))

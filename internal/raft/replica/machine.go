@@ -74,6 +74,8 @@ type Env interface {
 	LowOnDisk() bool
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
+	// PauseAfter returns how long work that no request waits for is to pause after a step; see loop.SpareTime.
+	PauseAfter(took time.Duration) time.Duration
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's
 	// followers should give way to it.
 	ReportBurst()

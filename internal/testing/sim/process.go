@@ -313,6 +313,7 @@ func (p *process) BatchInterval() time.Duration {
 	return time.Duration(1+p.Now()/time.Second%20) * time.Millisecond
 }
 
+func (p *process) Load() float64                 { return 0 }
 func (p *process) Yield()                        {}
 func (p *process) RunLow(f func(giveWay func())) { f(func() {}) }
 func (p *process) RunHigh(f func())              { f() }

@@ -24,7 +24,9 @@ const (
 	faultDowntime = 5 * time.Second
 	// A fault's figures cover afterFault beyond its end. The first begins after faultWarmUp.
 	afterFault, faultWarmUp = 5 * time.Second, 8 * time.Second
-	settledInterval         = 250 * time.Millisecond
+	// betweenFaults keeps the next fault from delaying the last requests of this one.
+	betweenFaults   = time.Second
+	settledInterval = 250 * time.Millisecond
 )
 
 // A fault returns once the cluster is whole again.
@@ -122,6 +124,7 @@ func (r *run) runFault(m *meter, f fault) *window {
 	}
 	r.sleepUntil(time.Now().Add(afterFault))
 	w.until.Store(new(time.Now()))
+	r.sleepUntil(time.Now().Add(betweenFaults))
 	// The next fault is to find every node with its share of the leaders.
 	if err := r.awaitCluster("each node to lead", clusterState.isSpread); err != nil {
 		r.say("%v", err)

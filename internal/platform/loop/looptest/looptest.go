@@ -63,6 +63,9 @@ func (m *Manual) Advance(d time.Duration) {
 // CoreShare implements loop.Runtime.
 func (*Manual) CoreShare() float64 { return 1 }
 
+// Load implements loop.Runtime.
+func (*Manual) Load() float64 { return 0 }
+
 // Yield implements loop.Runtime.
 func (*Manual) Yield() {}
 
