@@ -220,7 +220,7 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 		m.asked = round
 		mustWrite := m.participant.OnCheckpointRequest(now, m.local(now))
 		if mustWrite && r.lifecycle.logReconciled() {
-			r.applier.Post(r.applier.checkpointer.beginUrgently)
+			r.applier.Post(r.applier.checkpointer.beginBeforeFork)
 		}
 	case r.serving() && slices.Contains(r.Move.Nodes, from):
 		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage), round)
