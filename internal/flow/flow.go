@@ -152,6 +152,8 @@ type Pace struct {
 	Assured Work
 	// Rivals is for how many other shards' leaders on its core that allows.
 	Rivals float64
+	// RefusesStarts says that it has just refused some for their load.
+	RefusesStarts bool
 	// Cold says that the node's stores do not fit in memory, so that work on idle instances is far slower than that.
 	Cold bool
 	// RequestsBehind says that requests to running instances have lately had to wait long, although they would fit by themselves.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
@@ -60,8 +59,6 @@ func TestStartsAreWelcomeAgainBeforeAnyInstanceHasEnded(t *testing.T) {
 	l.run(time.Minute, func() {})
 	soon := l.startsInSeason(t, 30*time.Second)
 	l.run(time.Minute, l.offerSeason)
-	require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*9/10, knownissue.Worse)
-	knownissue.Expect(t, "starts-stay-refused", "starts a second", func(t testing.TB) {
-		require.Greater(t, soon, seasonRate*3/4, "starts a second")
-	})
+	require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*9/10)
+	require.Greater(t, soon, seasonRate*3/4, "starts a second")
 }

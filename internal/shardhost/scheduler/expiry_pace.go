@@ -10,7 +10,7 @@ import (
 // of each second, and after an outage for minutes.
 //
 // So a batch grows with the time for which the work has been due, which spreads a second's work over that second at any rate.
-// While the node is crowded the batches stay small, and expiry falls behind. It hurries only when the disk needs it to.
+// While the node is crowded or starts are refused, the batches stay small, and expiry falls behind. It hurries only when the disk needs it to.
 const (
 	fewestSweeps, crowdedSweeps, mostSweeps = 16, 64, 2 * sweepsPerBatch
 	lagPerSweep                             = 8 * time.Millisecond
@@ -35,7 +35,7 @@ func (t *Scheduler) expiryPace(now int64) expiryPace {
 	switch {
 	case t.Shard.Meta.DiskLow || t.Shard.Meta.DiskNearlyFull:
 		return expiryPace{backlogBatches, sweepsPerBatch}
-	case t.Env.Crowded():
+	case t.Env.Crowded() || t.Env.Pace().RefusesStarts:
 		return expiryPace{1, min(size, crowdedSweeps)}
 	default:
 		return expiryPace{int(min(mostExpiryBatches, 1+lag/lagPerBatch)), size}
