@@ -27,6 +27,7 @@ import (
 type testCluster struct {
 	*client.Client
 	servers []*rpc.Server
+	streams []*stream.Server
 	batches atomic.Int64
 }
 
@@ -38,7 +39,7 @@ func newCluster(t *testing.T, backends []api.Backend, opts ...client.Option) *te
 		address := string(rune('a' + i))
 		listener := bufconn.Listen(1 << 20)
 		server := rpc.NewServer(rpc.Config{})
-		stream.Register(countingServer{server, &c.batches}, backend, gatewaytest.BatchInterval)
+		c.streams = append(c.streams, stream.Register(countingServer{server, &c.batches}, backend, gatewaytest.BatchInterval))
 		go server.Serve(listener)
 		listeners[address] = listener
 		addresses = append(addresses, address)

@@ -172,3 +172,54 @@ func TestCallsThatAreUnsafeToRepeatWaitForASilentNode(t *testing.T) {
 		})
 	}
 }
+
+// callsAfter returns how many calls each node gets in a second, once the client has had time to notice a change.
+func (c *testCluster) callsAfter(t *testing.T, nodes []*pacedNode) (calls []int64) {
+	c.offer(t, 300*time.Millisecond)
+	for _, n := range nodes {
+		n.seen.Store(0)
+	}
+	c.offer(t, time.Second)
+	for _, n := range nodes {
+		calls = append(calls, n.seen.Load())
+	}
+	return calls
+}
+
+func TestANodeThatIsNotReadyGetsNoCallsUnlessMostAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := pacedCluster(t, 5*time.Millisecond)
+		c.streams[0].SetFitness(false, 0)
+		require.Zero(t, c.callsAfter(t, nodes)[0])
+		c.streams[1].SetFitness(false, 0)
+		require.InDeltaSlice(t, []int{167, 167, 167}, c.callsAfter(t, nodes), 20)
+		c.streams[0].SetFitness(true, 0)
+		require.Zero(t, c.callsAfter(t, nodes)[1])
+		c.streams[1].SetFitness(true, 0)
+		require.InDeltaSlice(t, []int{167, 167, 167}, c.callsAfter(t, nodes), 20)
+	})
+}
+
+func TestANodeThatAnnouncesItsStopHasNothingToRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := pacedCluster(t, 5*time.Millisecond, client.WithoutRetries())
+		c.offer(t, time.Second)
+		c.streams[0].AnnounceStop()
+		time.AfterFunc(100*time.Millisecond, c.streams[0].Drain)
+		require.Zero(t, c.callsAfter(t, nodes)[0])
+	})
+}
+
+func TestOnlyAFullNodeGetsFewerCallsForItsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := pacedCluster(t, 5*time.Millisecond)
+		for i, load := range []float64{0.75, 0.2, 0.2} {
+			c.streams[i].SetFitness(true, load)
+		}
+		require.InDeltaSlice(t, []int{167, 167, 167}, c.callsAfter(t, nodes), 20)
+		for i, load := range []float64{0.99, 0.7, 0.7} {
+			c.streams[i].SetFitness(true, load)
+		}
+		require.Less(t, c.callsAfter(t, nodes)[0], int64(80))
+	})
+}
