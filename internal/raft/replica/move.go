@@ -219,8 +219,8 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	case message.CheckpointNow:
 		m.asked = round
 		mustWrite := m.participant.OnCheckpointRequest(now, m.local(now))
-		if mustWrite && r.lifecycle.logReconciled() {
-			r.applier.Post(r.applier.checkpointer.beginBeforeFork)
+		if a := r.applier; r.lifecycle.logReconciled() {
+			a.Post(func() { a.checkpointer.expectFork(mustWrite) })
 		}
 	case r.serving() && slices.Contains(r.Move.Nodes, from):
 		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage), round)
