@@ -108,6 +108,11 @@ func TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders(t *testing.T) {
 			start := w.insist(w.waiter())
 			w.sleep(2 * w.sizes.CheckpointEvery)
 			g := w.shardOf(start.Key)
+			// After a checkpoint the leader sends the whole row again, which mends the follower's. So the rest begins just after one.
+			stored := func() uint64 { return g.nodes[0].replica(g.id).Store.DiskBytes }
+			before := stored()
+			w.send(start.Key, false)
+			w.must(w.eventually(time.Minute, func() bool { return stored() != before }), "the leader writes no checkpoint")
 			// The leader sends only the new step of a journal that it has in memory.
 			w.send(start.Key, false)
 			// That first write set has the whole row, which would mend the follower's. So it comes before the damage.
