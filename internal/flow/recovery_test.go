@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
@@ -61,4 +62,24 @@ func TestStartsAreWelcomeAgainBeforeAnyInstanceHasEnded(t *testing.T) {
 	l.run(time.Minute, l.offerSeason)
 	require.Greater(t, l.startsInSeason(t, 30*time.Second), seasonRate*9/10)
 	require.Greater(t, soon, seasonRate*3/4, "starts a second")
+}
+
+// Three times the season's starts fit until their first later steps come.
+func TestStartsGoOnAfterAnOverloadWhoseCostShowsOnlyLater(t *testing.T) {
+	short.Skip(t)
+	l := newLeader()
+	startsIn := func(length time.Duration) int {
+		l.forget()
+		l.run(length, func() {
+			l.offer(3*seasonRate/100, job{flow: heavyStarts, cost: 20 * time.Microsecond, results: 2, ofResult: ms / 2})
+		})
+		return l.done[heavyStarts] / int(length.Seconds())
+	}
+	startsIn(2 * realWait)
+	soon := startsIn(realWait)
+	startsIn(3 * realWait)
+	require.Greater(t, startsIn(realWait), seasonRate*3/4, knownissue.Worse)
+	knownissue.Expect(t, "starts-stay-refused", "starts a second", func(t testing.TB) {
+		require.Greater(t, soon, seasonRate*3/4, "starts a second")
+	})
 }
