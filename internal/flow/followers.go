@@ -24,6 +24,9 @@ import (
 // A new leader has no marks for the entries of earlier terms. It takes a steady follower that is still applying those for a slow one.
 // If another leader on its node is limited by a follower, it begins with that limit. It would otherwise learn it by overloading that follower.
 
+// spareLoss is what a follower may lose besides, while the quorum does not need it. Stalls and late links then get no start refused.
+const spareLoss = 3 * time.Second
+
 // A Follower is what a leader knows of another replica.
 type Follower struct {
 	ID uint64
@@ -90,13 +93,23 @@ func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64
 			p.advance(work, lag, now)
 			p.needs = time.Duration((float64(f.work) - work) / max(1, p.speed) * float64(Tick))
 		}
-		own := p.limit(report, lag, leaderSpeed, now)
+		own := p.limit(report, lag, f.allowance(report.ID, reports), leaderSpeed, now)
 		if own > 0 && (limit == 0 || own < limit) {
 			limit = own
 		}
 	}
 	f.marks = f.marks[max(0, needed, len(f.marks)-maxMarks):]
 	return limit
+}
+
+// allowance returns the further loss that a follower is allowed. It has that while another is level, and so could take over.
+func (f *followers) allowance(id uint64, reports []Follower) time.Duration {
+	for _, other := range reports {
+		if p := f.each[other.ID]; other.ID != id && p != nil && other.Steady && !p.stalled && p.lag < targetLoss {
+			return spareLoss
+		}
+	}
+	return 0
 }
 
 // position returns the work up to an index, and how long ago the leader went beyond it. next is the first mark that is beyond it.
@@ -134,7 +147,7 @@ func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed flo
 }
 
 // limit is step 3.
-func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64, now time.Duration) float64 {
+func (p *progress) limit(report Follower, lag, allowance time.Duration, leaderSpeed float64, now time.Duration) float64 {
 	lag = max(0, lag-min(report.RoundTrip, longestRoundTrip))
 	least := lightLevel * leaderSpeed
 	p.excused = min(p.excused, lag)
@@ -149,7 +162,7 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 	if stalled || crawls {
 		return 0
 	}
-	loss := lag - p.excused
+	loss := lag - p.excused - allowance
 	if loss > maxLoss || now < p.limitsUntil && loss > targetLoss/2 {
 		p.limitsUntil = now + limitFor
 	}
