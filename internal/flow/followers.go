@@ -24,8 +24,9 @@ import (
 // A new leader has no marks for the entries of earlier terms. It takes a steady follower that is still applying those for a slow one.
 // If another leader on its node is limited by a follower, it begins with that limit. It would otherwise learn it by overloading that follower.
 
-// spareLoss is what a follower may lose besides, while the quorum does not need it. Stalls and late links then get no start refused.
-const spareLoss = 3 * time.Second
+// spareLoss is what a follower may lose besides, before it begins to limit the starts, if the quorum does not need it and it gets
+// through the share keepingPace of what its leader does. One that is only late, as behind a full link, then gets no start refused.
+const spareLoss, keepingPace = 2 * time.Second, 0.6
 
 // A Follower is what a leader knows of another replica.
 type Follower struct {
@@ -162,8 +163,11 @@ func (p *progress) limit(report Follower, lag, allowance time.Duration, leaderSp
 	if stalled || crawls {
 		return 0
 	}
-	loss := lag - p.excused - allowance
-	if loss > maxLoss || now < p.limitsUntil && loss > targetLoss/2 {
+	loss := lag - p.excused
+	if p.pace < keepingPace {
+		allowance = 0
+	}
+	if loss > maxLoss+allowance || now < p.limitsUntil && loss > targetLoss/2 {
 		p.limitsUntil = now + limitFor
 	}
 	if now >= p.limitsUntil {
