@@ -24,10 +24,6 @@ import (
 // A new leader has no marks for the entries of earlier terms. It takes a steady follower that is still applying those for a slow one.
 // If another leader on its node is limited by a follower, it begins with that limit. It would otherwise learn it by overloading that follower.
 
-// spareLoss is what a follower may lose besides, before it begins to limit the starts, if the quorum does not need it and it gets
-// through the share keepingPace of what its leader does. One that is only late, as behind a full link, then gets no start refused.
-const spareLoss, keepingPace = 2 * time.Second, 0.6
-
 // A Follower is what a leader knows of another replica.
 type Follower struct {
 	ID uint64
@@ -37,6 +33,8 @@ type Follower struct {
 	RoundTrip, Sync time.Duration
 	// Steady says that it has lately been level, and has not been away since.
 	Steady bool
+	// Waits says that its apply loop has lately been idle for much of the time.
+	Waits bool
 }
 
 type followers struct {
@@ -94,23 +92,13 @@ func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64
 			p.advance(work, lag, now)
 			p.needs = time.Duration((float64(f.work) - work) / max(1, p.speed) * float64(Tick))
 		}
-		own := p.limit(report, lag, f.allowance(report.ID, reports), leaderSpeed, now)
+		own := p.limit(report, lag, leaderSpeed, now)
 		if own > 0 && (limit == 0 || own < limit) {
 			limit = own
 		}
 	}
 	f.marks = f.marks[max(0, needed, len(f.marks)-maxMarks):]
 	return limit
-}
-
-// allowance returns the further loss that a follower is allowed. It has that while another is level, and so could take over.
-func (f *followers) allowance(id uint64, reports []Follower) time.Duration {
-	for _, other := range reports {
-		if p := f.each[other.ID]; other.ID != id && p != nil && other.Steady && !p.stalled && p.lag < targetLoss {
-			return spareLoss
-		}
-	}
-	return 0
 }
 
 // position returns the work up to an index, and how long ago the leader went beyond it. next is the first mark that is beyond it.
@@ -148,7 +136,7 @@ func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed flo
 }
 
 // limit is step 3.
-func (p *progress) limit(report Follower, lag, allowance time.Duration, leaderSpeed float64, now time.Duration) float64 {
+func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64, now time.Duration) float64 {
 	lag = max(0, lag-min(report.RoundTrip, longestRoundTrip))
 	least := lightLevel * leaderSpeed
 	p.excused = min(p.excused, lag)
@@ -164,10 +152,10 @@ func (p *progress) limit(report Follower, lag, allowance time.Duration, leaderSp
 		return 0
 	}
 	loss := lag - p.excused
-	if p.pace < keepingPace {
-		allowance = 0
+	if report.Waits {
+		loss -= waitingLoss
 	}
-	if loss > maxLoss+allowance || now < p.limitsUntil && loss > targetLoss/2 {
+	if loss > maxLoss || now < p.limitsUntil && loss > targetLoss/2 {
 		p.limitsUntil = now + limitFor
 	}
 	if now >= p.limitsUntil {

@@ -227,6 +227,7 @@ func TestASlowFollowerTakesWriteSetsThoughTheyComeLate(t *testing.T) {
 					share, sent.backlog, len(sent.accepted), sent.refused, sent.forFollower)
 				w.must(share > 0.9, "it took rows for %.2f of its entries", share)
 				w.must(sent.backlog < 5*time.Second, "it was %s behind", sent.backlog)
+				w.must(50*sent.forFollower < len(sent.accepted), "%d starts were refused for a follower that keeps up", sent.forFollower)
 				w.must(w.eventually(time.Minute, slow.ready), "%s does not catch up", slow)
 			})
 			require.Empty(t, w.failures)
