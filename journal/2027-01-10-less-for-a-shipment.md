@@ -89,6 +89,11 @@ So a cluster ends when its slowest core is full, at a mean of about 85%.
 
 ## Against `a46fcb10`
 
+### Three nodes of one core
+
+On the busy machine, `scripts/bench-pair.sh` ran both builds with their profiles, at 3,000 a second each. `a46fcb10` took 530, 542 and 510 µs, and this version 514, 522 and 508. No answer was wrong.
+That is 0.4 to 3.7% less. It has the other changes of the day too, such as those to the store.
+
 ### Three nodes of eight cores
 
 The two builds ran in turn on the quiet machine, with 66,000 offered for 33 s and 10,000 residents a node. The figures are from the twelfth second on, except for the p99. No answer was wrong, but the journals were not read back.
