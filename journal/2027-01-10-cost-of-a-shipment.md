@@ -1,7 +1,7 @@
 # What a shipment costs on one-core nodes
 
 Date: 2027-01-10
-Status: current. The goal of 3,600 shipments a second for each core is not shown to hold, and a shipment is no cheaper than on `a46fcb10`.
+Status: [continued](2027-01-10-less-for-a-shipment.md). The goal of 3,600 shipments a second for each core is not shown to hold, and a shipment is no cheaper than on `a46fcb10`.
 
 ## Problem
 
