@@ -49,11 +49,15 @@ The main job was not measured with these changes.
 **Simulations.** About 80 tests of overloads, floods, storms and tenants ran with the first four commits. Only `TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog/restarted-older` failed, as it did without them.
 After the backup's scrub was added, 75 tests of overloads, reads and backups ended without a failure, and eight were cut short. None ran after the last change to the client or that to the catalog, and nor did the tests in `e2e`.
 
+## The first and fifth causes, later
+
+A process's later steps are now divided by the rate at which its open instances were started, if that is more than its recent starts. That ends the first cause where no instance has ended yet. Expiry keeps to its crowded pace while starts are refused.
+In one pair of runs side by side, generations 3 to 12 accepted 66,000 starts instead of 16,000, and the first to accept over 10,000 was the eighth instead of the thirteenth. Both builds collapsed again after each recovery.
+
 ## Still open
 
-- The fourth and fifth causes. Expiry should keep to its crowded pace while starts are being refused.
+- The fourth cause, which is now the main one. The node took 135,000 starts at 85 to 107 µs each, and then needed over a minute for their later steps. It does so again after each recovery. A start would have to be charged for a whole life from the model, before any has been seen.
 - The node holds refused writes until their deadline, about 17,000 of them in these runs, and other clients repeat without a bound.
-- While no instance of a process ends, the first cause remains.
 
-**Tests.** In `internal/flow`, `TestStartsAreWelcomeAgainWhileOlderInstancesGoOn` covers the fix, and `TestStartsAreWelcomeAgainBeforeAnyInstanceHasEnded` is expected to fail. The other open points have no test that is not timed.
+**Tests.** In `internal/flow`, the tests named `TestStartsAreWelcomeAgain…` cover the fixes, and `TestStartsGoOnAfterAnOverloadWhoseCostShowsOnlyLater` is expected to fail.
 The reads' tests are in `internal/platform/fair` and `client/repeated_reads_test.go`.
