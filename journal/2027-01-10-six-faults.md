@@ -31,7 +31,7 @@ The least is for a commit of 10 ms. The stalls are from the benchmark's `stalls`
 | The election and its first commit | three commits, 30 ms | 20 to 70 ms | the same |
 | Finding the new leader | one round trip | up to two ticks of 50 ms, and not before 250 ms | one round trip, by design |
 | The longest request of a pause | 150 ms | 490 to 750 ms | 260 to 420 ms. In the simulation a start takes 140 to 175. |
-| From a move's seal to the successors' leaders | an election and one sync, 40 ms | 190 to 820 ms | 140 to 290 ms: 30 to 140 for the last checkpoint, 10 to 40 for the links, 20 to 90 to open the store, and 20 to 70 for the rest |
+| From a move's seal to the successors' leaders | an election and one sync, 40 ms | 190 to 820 ms | 140 to 290 ms: 30 to 140 for the last checkpoint, 10 to 40 for the links, 20 to 90 to open the store, and 20 to 70 for the rest. That was before the checkpoints were repeated. |
 | The longest request of an added node | 60 ms | 1,150 to 1,840 ms | 330 to 475 ms |
 
 All other stalls came from a full core. With one node away, another leads two of the three shards and has nothing to spare, so any further work on it queues for seconds.
@@ -58,8 +58,8 @@ left no gap lately and then stops for 140 to 400 ms is now replaced, where it wa
 
 ## What stands in the way
 
-- **A pause has a second stall at 0.6 s,** in four of the six runs. The new leader waits 0.5 s for the old one's leases, and then hands out a thousand jobs at once. It could hand out at once the jobs that were made in its own term.
-- **A drain has stalls of up to 1.5 s on shards that are not moving.** We suppose that the node which takes a replica runs the entries since the snapshot at full speed, since an observer gets no write sets. We have no profile of it.
+- **A pause has a second stall at 0.6 s,** in five of the six runs. The new leader waits 0.5 s for the old one's leases, and then hands out a thousand jobs at once. It could hand out at once the jobs that were made in its own term.
+- **A drain has stalls of up to 1.5 s, and some refusals came from a shard that does not move.** We suppose that the node which takes a replica runs the entries since the snapshot at full speed, since an observer gets no write sets. We have no profile of it.
 - **The hand-over of a move** is four to seven times its least. Only a successor that keeps its parent's open store would come near that.
 - Nodes of several cores, and clusters of several cells, were not run.
 
