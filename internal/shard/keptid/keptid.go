@@ -134,7 +134,7 @@ func (ki *Table) OnQueryConfirmed(query *record.InstanceQuery, ack *record.Ack) 
 	id := rows.Load[record.KeptID](ki.Rows, query.Row)
 	switch {
 	case ack.GetKeptUntil() != 0:
-		ki.Sweeps.At(max(ack.KeptUntil, ki.Meta.Passed)+10*state.Second, state.SweepKeptID, query.Row)
+		ki.Sweeps.At(max(ack.KeptUntil, ki.Meta.Passed), state.SweepKeptID, query.Row)
 		return
 	case len(id.GetInstances()) > 0 && id.Instances[0] == query.Instance:
 		id.Instances = id.Instances[1:]
