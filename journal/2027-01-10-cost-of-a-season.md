@@ -31,7 +31,7 @@ For each shipment, the three nodes together made about 26 read calls, got 25 KB 
 each of four steps, and 0.9 were pages of the view. Each node allocated 45 KB for each shipment of the cluster, and collected two to five times a second.
 
 **What waits.** A write spent half of its time with the leader's apply loop, and a quarter to a third in the queue before the log. In the smaller run that loop waited for the disk for about a tenth of the time.
-**What limits the score is CPU time.** On a quiet machine the p99 passes 100 ms when the nodes are about 80% busy, and they collapse soon after; see the runs below.
+**The p99 limits the score, and CPU time is close behind.** In the runs below it passes 100 ms when the nodes are about three quarters busy, and half as much load again makes them collapse.
 
 **The floor of this design** is about twice the main job, by calculation. It is that job's 257 µs, 25 for reading the journal, 110 for twelve cold reads of which seven need the disk, and 105 for writing a
 journal four times and merging it once on three replicas. That is 500 µs, so **65% of the main job is out of its reach.**
@@ -53,11 +53,37 @@ No change was timed by itself, since the machine could not show a difference of 
 | Only tables with many misses for their size get a summary. | 1.4%. Reads that found their row had counted too. |
 | A deletion reaches the view as such. | Every replica looked the instance up, and so read its tombstone from the disk. |
 
-RESULTS
+## What they gave together
+
+Five clusters ran `millrace bench season --rate N` side by side on an EPYC of 32 threads that had nothing else to do, and shared its disk. The builds were `f58ba7fd` and `78a74333`, without a profile for the compiler.
+Each row is one run. A time limit ended the runs after their judged generations, so **their last checks are missing.** No answer was wrong until then.
+
+| | offered a second | µs a shipment | p99 of the judged generations, ms | starts refused | latest expiry | read calls | KB written |
+|---|---|---|---|---|---|---|---|
+| after | 900 | 2,327 | 64, 67, 70 | 0 | 1.6 s | 31 | 51 |
+| before | 1,200 | 2,050 | 273, 339, 547 | 1,748 | 3.9 s | 45 | 36 |
+| after | 1,200 | 1,910 | 93, 107, 117 | 177 | 1.8 s | 27 | 41 |
+| before | 1,500 | 1,786 | 412, 1,136, 735 | 15,042 | 6.1 s | 44 | 32 |
+| after | 1,500 | 1,686 | 131, 135, 198 | 0 | 3.1 s | 27 | 33 |
+
+**So the score is between 300 and 400 a core, and the goal is missed by far.** The 500 that the manual gave had never kept the limits. The old build was not run at 900.
+A cost at such rates includes the small batches that a node makes while it has time to spare. The stores were still growing, and had 9.6 to 11.7 GiB.
+
+An earlier round of that kind came before the change to the view. At 1,800 a second the old build collapsed in the sixth generation, and the new one in the eighth, after using all of its cores in the seventh. It collapsed at 2,700 and 3,600 too.
+
+These ran in three pairs, each pair at once on the same four cores of the busy machine:
+
+| | before | after |
+|---|---|---|
+| `bench shipments --rate 2500 --duration 45s --residents 60000`, µs a shipment | 556, 547, 541 | 549, 539, 541 |
+| `BenchmarkSeason`, µs a shipment | 580, 530, 625 | 575, 524, 615 |
+| its read calls | 15.3, 17.6, 14.9 | 9.1 in each |
+| its slowest entry in a thousand, ms | 222, 211, 265 | 68, 56, 93 |
+| its KB allocated | 63 to 64 | 66 to 67 |
 
 ## What lost
 
-`BenchmarkSeason` in `shard` is one leader's shard and store at a simulated 1,000 shipments a second, with 1.1 million residents. It takes three minutes. Compaction is 23% of its time, and every replica pays that.
+`BenchmarkSeason` in `shard` is one leader's shard and store at a simulated 1,000 shipments a second, with 1.1 million residents. It takes three minutes, and has no followers, no view and no reading ahead. Compaction is 23% of its time, and every replica pays that.
 These are single runs, three at a time. Their CPU times varied by more than the settings could explain, so only the bytes are given.
 
 | setting | KB compacted for a shipment | of which journals |
@@ -72,12 +98,12 @@ These are single runs, three at a time. Their CPU times varied by more than the 
 The best would save about 3% of a node, and the slowest entries took a third longer with a deep level 0. None was kept. Pebble pushes down the file that overlaps least, which is that of the newest
 instances. So each later version of a journal follows it through all the levels.
 
-**Asking about a kept id 10 s after its instance is due to go** was written and dropped. Today the question races with that sweep, and is repeated each second while the other shard is behind. But the
+**Asking about a kept id 10 s after its instance is due to go** is the commit "Try asking about a kept id ten seconds after its instance is due to go". Today the question races with that sweep, and is repeated each second while the other shard is behind. But the
 id would then outlast its instance, which `TestAnIDIsRememberedForAsLongAsItsInstanceIsKept` rules out, and the gain was not measured.
 
 ## Wrong guesses
 
-- **That stalls set the score, with CPU time to spare.** We expected the trim alone to double it. On a quiet machine the nodes were simply full.
+- **That stalls set the score, with CPU time to spare.** We expected the trim alone to double it. The p99 fell to a quarter or a third, but the nodes were nearly full.
 - **That one cost was left to remove.** No row of the first table that belongs to a season is over a sixth.
 
 ## What stands in the way
@@ -85,5 +111,5 @@ id would then outlast its instance, which `TestAnIDIsRememberedForAsLongAsItsIns
 - **The number of rows.** A shipment makes about 40 point reads on its leader, and 12 of those only trim its six changes. A bitmap of the kept instances by age would answer these, but needs a conversion and a rule for splits.
 - **The journal is written four times, and compacted five times as often.** Only a store that keeps young instances apart from old ones would change that.
 - **A step of a resident rewrites a page of the view** on all three replicas, after reading it from the disk on the apply loop.
-- **Expiry is two fifths of the cost:** that is what the fifth to seventh generations add. With a retention below a minute, as here, an instance's request ids are also filed when it expires, and found again by a scan.
+- **Ends and expiry are at least a third of the cost:** that is what the fifth to seventh generations added at 1,800 a second. With a retention below a minute, as here, an instance's request ids are also filed when it expires, and found again by a scan.
 - **Overload does not end.** Beside [the starts that stay refused](bugs/2027-01-10-starts-stay-refused.md), leaders took their own load for a slow machine in both profiled runs, and one node ended up with all the leads.
