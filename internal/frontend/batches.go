@@ -23,6 +23,8 @@ const (
 	maxBatchOrders = 200
 	// maxShownFailures bounds the failures in an answer.
 	maxShownFailures = 100
+	// createGrace lets a write that ends at the deadline give its own answer, which may be a certain refusal.
+	createGrace = 200 * time.Millisecond
 )
 
 // A batchCoordinator answers the requests about batch operations. It keeps no state, because an operation
@@ -166,7 +168,16 @@ func (c batchCoordinator) create(cmd *record.Command, address string, deadline t
 	if plan.ForInstance != 0 {
 		address = strconv.FormatUint(plan.ForInstance, 10)
 	}
-	c.readEarlier(cmd, address, done, func(key uint64, found *api.Batches) {
+	c.read(idHash(cmd.Request.RequestId), nil, done, func(unscoped *api.Batches) {
+		// The reads between the later steps have time limits of their own. Only a request that has been admitted gets a timer.
+		c.createUnlessKept(cmd, address, unscoped, deadline, c.giveUpAt(deadline+createGrace, partlyStored(), done))
+	})
+}
+
+// createUnlessKept goes on from the first read of create.
+func (c batchCoordinator) createUnlessKept(cmd *record.Command, address string, unscoped *api.Batches, deadline time.Duration, done func(*api.Response)) {
+	plan := cmd.Request.GetCreateBatch()
+	c.readEarlier(cmd, address, unscoped, done, func(key uint64, found *api.Batches) {
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
@@ -185,18 +196,15 @@ func (c batchCoordinator) create(cmd *record.Command, address string, deadline t
 }
 
 // readEarlier finds the key of a request's operation, and what an earlier attempt has stored under that. An id is scoped by
-// the one instance or process that its request addresses, if there is one.
-func (c batchCoordinator) readEarlier(cmd *record.Command, address string, refused func(*api.Response), done func(uint64, *api.Batches)) {
-	unscoped := idHash(cmd.Request.RequestId)
-	c.read(unscoped, nil, refused, func(found *api.Batches) {
-		// Cluster version 2 scoped no id.
-		if address == "" || len(found.Batches) > 0 && cmd.Repeats(found.Batches[0].Fingerprint) {
-			done(unscoped, found)
-			return
-		}
-		key := idHash(api.ScopedID(cmd.Request.RequestId, address))
-		c.read(key, nil, refused, func(found *api.Batches) { done(key, found) })
-	})
+// the one instance or process that its request addresses, if there is one. unscoped is what is kept under the bare id.
+func (c batchCoordinator) readEarlier(cmd *record.Command, address string, unscoped *api.Batches, refused func(*api.Response), done func(uint64, *api.Batches)) {
+	// Cluster version 2 scoped no id.
+	if address == "" || len(unscoped.Batches) > 0 && cmd.Repeats(unscoped.Batches[0].Fingerprint) {
+		done(idHash(cmd.Request.RequestId), unscoped)
+		return
+	}
+	key := idHash(api.ScopedID(cmd.Request.RequestId, address))
+	c.read(key, nil, refused, func(found *api.Batches) { done(key, found) })
 }
 
 // tenantsDiffer tells a plan for the default tenant from one for all, whose request ids look alike. A plan without a scope

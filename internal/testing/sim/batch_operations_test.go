@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
+	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
 // stuckModel raises an incident each time that its script runs, and each attempt is costly. So a
@@ -320,6 +321,41 @@ func TestOfTwoBatchOperationsUnderOneIDOnlyOneRuns(t *testing.T) {
 		w.must(answers[winner].Code == api.Code_OK && answers[1-winner].Code == api.Code_REQUEST_ID_REUSED, "the answers are %v", answers)
 		w.mustComplete(answers[winner].GetBatches().Batches[0].Key, 20, 0)
 		w.mustEachHave(started[1-winner], "INSTANCE_TERMINATED", times(0))
+	})
+}
+
+// The request takes several steps. Its node is cut off during the first, and again during one of the later ones.
+func TestANodeThatIsCutOffGivesUpANewBatchOperationInTime(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("idle", "wait: serviceTask; job unserved\nstart -> wait -> end"))
+		via := w.nodes[:1]
+		defer w.slowLinks(via[0], 300*time.Millisecond)()
+		unknown := 0
+		for inTouch := time.Second; inTouch < 4*time.Second; inTouch += 300 * time.Millisecond {
+			w.sleep(20 * time.Second)
+			request := &api.Request{RequestId: inTouch.String(), Op: &api.Request_CreateBatch{CreateBatch: planFor(api.BatchPlan_CANCEL_PROCESS_INSTANCE, "idle")}}
+			cutOff := func(lasting time.Duration) {
+				defer w.sever(via, w.others(via...))()
+				w.sleep(lasting)
+			}
+			all(w, []func(){
+				func() {
+					cutOff(2200 * time.Millisecond)
+					w.sleep(inTouch)
+					cutOff(10 * time.Second)
+				},
+				func() {
+					began := w.now
+					_, answer := w.exchange(via[0], request)
+					w.must(w.now-began < router.Timeout+500*time.Millisecond, "the answer %v came after %v", answer, w.now-began)
+					if answer.Code == api.Code_UNKNOWN {
+						unknown++
+					}
+				},
+			}, func(f func()) { f() })
+		}
+		w.must(unknown > 0, "no request got as far as its write")
 	})
 }
 
