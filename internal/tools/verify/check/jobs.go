@@ -77,6 +77,15 @@ func formerTokensAreRefused(h *history, t *tally) {
 	}
 }
 
+// tokenMayBeReplaced reports whether the lease of a result's token can have ended by some time. The job may then have gone to
+// a poll whose answer was lost.
+func (h *history) tokenMayBeReplaced(r *request, by record.Time) bool {
+	return r.LeaseToken != "" && slices.ContainsFunc(h.Leases, func(l *record.Lease) bool {
+		return l.Job == r.Target && l.Token == r.LeaseToken &&
+			(by >= l.Sent.Add(l.Timeout-h.Run.Skew-rounding) || h.mayHaveChangedLeader(l.Instance, l.Sent, by))
+	})
+}
+
 // mayHaveFailed reports whether the journal has a failure of a lease's job that can
 // have been committed from one time to another.
 func (h *history) mayHaveFailed(lease *record.Lease, from, until record.Time) bool {

@@ -129,8 +129,7 @@ func firstResultWins(h *history, t *tally) {
 		for _, r := range completions {
 			for _, c := range r.calls {
 				failed := slices.ContainsFunc(results, func(other *request) bool { return other.Op == record.Fail && other.offered < c.Done })
-				// A token may have been replaced for a poll whose answer was lost.
-				if job != nil && !failed && (c.Status == http.StatusNotFound || c.Status == http.StatusConflict && r.LeaseToken == "") {
+				if job != nil && !failed && (c.Status == http.StatusNotFound || c.Status == http.StatusConflict && !h.tokenMayBeReplaced(r, c.Done)) {
 					t.expect(openUntil(job.closed) <= c.Done, c.Done, "%s got %s, but the job of %s was open", r, &c.Exchange, job.opened)
 				}
 			}
