@@ -28,7 +28,7 @@ type Job struct {
 	Variables json.RawMessage
 	// Kind is BPMN_ELEMENT, EXECUTION_LISTENER, TASK_LISTENER or AD_HOC_SUB_PROCESS.
 	Kind string
-	// ListenerEvent is set for a listener: START, END, CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING.
+	// ListenerEvent is set for a listener: START, END, BEFORE_ALL, CANCEL, CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING.
 	ListenerEvent string
 	// TaskChange is nil unless the job is a task listener's.
 	TaskChange *TaskChange

@@ -19,11 +19,13 @@ package millracetest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +33,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/millrace-io/millrace/client"
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/sandbox"
@@ -51,6 +54,7 @@ type Engine struct {
 	sandbox  *sandbox.Sandbox
 	client   *client.Client
 	handlers map[string]client.Handler
+	secrets  sync.Map
 }
 
 // New starts an engine whose clock stands at the present time.
@@ -69,7 +73,7 @@ func NewAt(t testing.TB, now time.Time) *Engine {
 	})
 	pipe := bufconn.Listen(pipeBytes)
 	server := rpc.NewServer(rpc.Config{})
-	stream.Register(server, e.sandbox, func() time.Duration { return 0 })
+	stream.Register(server, gateway.WithSecrets(e.sandbox, e.secret), func() time.Duration { return 0 })
 	go func() { _ = server.Serve(pipe) }() // It returns when the server is stopped.
 	t.Cleanup(func() {
 		server.Stop()
@@ -89,6 +93,16 @@ func NewAt(t testing.TB, now time.Time) *Engine {
 // Client returns an ordinary client of this engine, for the code under test and for whatever this package
 // has no method for. Call Settle after writing through it.
 func (e *Engine) Client() *client.Client { return e.client }
+
+// SetSecret gives camunda.secrets.NAME a value, in all tenants.
+func (e *Engine) SetSecret(name, value string) { e.secrets.Store(name, value) }
+
+func (e *Engine) secret(_, name string) (string, error) {
+	if value, ok := e.secrets.Load(name); ok {
+		return value.(string), nil
+	}
+	return "", errors.New("the test has not called SetSecret")
+}
 
 // Now reads the engine's clock.
 func (e *Engine) Now() time.Time { return e.sandbox.Now() }

@@ -28,6 +28,7 @@ Besides the usual APIs it serves these routes, which an ordinary node refuses:
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			c.Secrets = cmd.Flag("secrets").Value.String() // Models and connectors share the folder.
 			return connectors.around(cmd, func(ctx context.Context, ready func(...string)) error {
 				return node.RunDev(ctx, c, func(httpAddress, grpcAddress string) {
 					ready(grpcAddress)

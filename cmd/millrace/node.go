@@ -82,6 +82,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.IntVar(&c.Cores, "cores", 0, "how many cores the node is to use, which decides its share of the shards (default: all that it may run on, up to its container's limit and one for each 512MiB of --memory)")
 	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of its share of the machine's or container's memory, at most 2GiB a core)")
 	f.Var(&c.MaxVariables, "max-variables", maxVariablesUsage)
+	f.StringVar(&c.Secrets, "secrets", "", "a folder with a file for each of camunda.secrets, and a subfolder for each further tenant")
 	f.StringVar(&c.Documents, "documents", "", "where the contents of documents are kept: s3://BUCKET/PREFIX, or a folder that all nodes share")
 	f.Var(&c.MaxDocument, "max-document", "the largest document that may be uploaded, up to 1GiB (default 10MiB)")
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups: s3://BUCKET/PREFIX, or a folder that all nodes share")

@@ -56,6 +56,9 @@ func runUp(ctx context.Context, cmd *cobra.Command, cfg localcluster.Config, rea
 		if os.Getenv("MILLRACE_DOCUMENTS") == "" { // A flag of the user's comes later, and so wins.
 			n.Flags = append([]string{"--documents", filepath.Join(filepath.Dir(n.DataDir), "documents")}, n.Flags...)
 		}
+		if secrets := cmd.Flag("secrets"); secrets.Changed { // Models and connectors share the folder.
+			n.Flags = append([]string{"--secrets", secrets.Value.String()}, n.Flags...)
+		}
 		return nil
 	}
 	cluster, err := localcluster.Start(cfg)

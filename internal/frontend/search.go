@@ -22,11 +22,13 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 		return
 	}
 	op.WithoutChildren = false
-	slots, mayMissChildren := slotsOf(search.NewFilter(op.Conditions), m.Salt)
+	filter := search.NewFilter(op.Conditions)
+	slots, mayMissChildren := slotsOf(filter, m.Salt)
+	_, byRoot := filter.Listed(api.FieldRootKey)
 	everywhere := func() {
 		f.sharing.do(&api.Request{Op: &api.Request_Search{Search: op}}, done, func(done func(*api.Response)) { f.searchShards(op, allSlots, true, done) })
 	}
-	if slots == allSlots {
+	if slots == allSlots || mayMissChildren && !byRoot && m.NamesChildren { // No root leads to a child with its own business id.
 		everywhere()
 		return
 	}

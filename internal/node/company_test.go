@@ -222,7 +222,11 @@ type entryPoint struct {
 func (c *company) entryPoints() (entryPoints []entryPoint) {
 	for _, e := range c.routes.Endpoints() {
 		entryPoints = append(entryPoints, entryPoint{e.Method + " " + e.Path, e.Role, func(token string, s sample) (api.Code, string) {
-			path := strings.TrimSuffix(wildcard.ReplaceAllString(e.Path, cmp.Or(s.key, "0")), "{$}")
+			name := "kept" // That of a cluster variable.
+			if e.Method == "DELETE" {
+				name = "spare"
+			}
+			path := strings.TrimSuffix(wildcard.ReplaceAllString(strings.Replace(e.Path, "{name}", name, 1), cmp.Or(s.key, "0")), "{$}")
 			if !wildcard.MatchString(e.Path) {
 				path += s.key
 			}

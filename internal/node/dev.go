@@ -52,7 +52,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 		return err
 	}
 
-	backend := gateway.CheckedWithin(box, maxVariables)
+	backend := gateway.CheckedWithin(gateway.WithSecrets(box, gateway.SecretsIn(c.Secrets)), maxVariables)
 	mux := rest.New(backend)
 	mux.ServeDocuments(serveDocuments(ctx, store, backend, box.Engine))
 	rest.HandleSelf(mux, &self{engine: box.Engine, logger: c.Logger})

@@ -31,6 +31,7 @@ type listeners struct {
 	turns                      *serve.Turns
 	boundAt                    time.Time
 
+	secrets gateway.Secrets
 	// documents returns nil on a node without a store for them.
 	documents func(api.Backend) *documents.Service
 
@@ -70,7 +71,7 @@ func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 
 // open begins to serve e. It calls stop if a server fails.
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables, cores int, stop func(error)) {
-	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e, l.boundAt))
+	awaiting, endAwaits := gateway.EndingAwaits(gateway.WithSecrets(holdWhileOpening(e, l.boundAt), l.secrets))
 	knowing := gateway.KnowingTenants(gateway.OneDeploymentAtATime(awaiting), func(id string) bool { return e.Joined() && e.Catalog().HasTenant(id) })
 	intake := &flow.Intake{Now: e.Runtime.Now, Post: e.Post, Held: e.CallsUnderWay}
 	watch := func(next api.Backend) api.Backend {

@@ -17,6 +17,10 @@ func (r *Runner) enterCall(t *token) *failure {
 	if f == nil && r.inst.Caller.Depth >= maxCallDepth {
 		f = fail(calledElementError, "calls would nest more than %d deep: cancel the instance at the top, and look for a process that calls itself without end", maxCallDepth)
 	}
+	businessID := r.inst.BusinessID
+	if own := t.element.Call.BusinessID; f == nil && own != nil {
+		businessID, f = r.evaluateOptionalName("business id", *own)
+	}
 	if f == nil {
 		f = r.stageCatches(t)
 	}
@@ -28,7 +32,7 @@ func (r *Runner) enterCall(t *token) *failure {
 	// Copy the variables now. By the end of the step they may have grown far beyond the work that the
 	// step was charged for.
 	variables := t.passedDown()
-	r.passedDown[r.inst.Version] = variables
+	r.passedDown[r.inst.Version] = CallInput{businessID, variables}
 	since := r.Work()
 	r.work += len(variables) / bytesPerWork
 	if t.isInItem() {
@@ -49,9 +53,15 @@ func (t *token) passedDown() []byte {
 	return t.variables.document()
 }
 
+// A CallInput is what a child begins with.
+type CallInput struct {
+	BusinessID string
+	Variables  []byte
+}
+
 // Call describes the child that a ChildWait asks for. The latest step must have opened the wait.
-func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, variables []byte) {
-	variables, opened := r.passedDown[w.ID]
+func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, _ CallInput) {
+	input, opened := r.passedDown[w.ID]
 	if !opened {
 		panic(fmt.Sprintf("instance %d: the latest step has not opened the call %d", inst.Key, w.ID))
 	}
@@ -63,7 +73,7 @@ func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, 
 		caller.CallTree = inst.CallTree()
 		caller.Path = inst.PathOf(w)
 	}
-	return caller, w.element.Call.Process, variables
+	return caller, w.element.Call.Process, input
 }
 
 // StartByCall runs an instance without history from its none start event, which it must have.

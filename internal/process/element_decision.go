@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -14,6 +15,10 @@ import (
 // must not read the catalog, because replicas' caches differ. The answer comes with Decide.
 func (r *Runner) enterDecision(t *token) *failure {
 	id, f := r.evaluateName("id of the called decision", t.element.Decision.ID)
+	var tag string
+	if from := t.element.Decision.TagFrom; f == nil && from != nil {
+		tag, f = r.evaluateCode("version tag", bpmn.Text{Expression: from})
+	}
 	if f == nil {
 		f = r.stageCatches(t)
 	}
@@ -21,16 +26,20 @@ func (r *Runner) enterDecision(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	r.emitAbout(t, &event{kind: decisionRequested, name: id})
+	r.emitAbout(t, &event{kind: decisionRequested, name: id, correlationKey: tag})
 	// Results that wait take room. Once half of that is gone, further decisions are evaluated only in their turn.
 	if r.inst.Awaits(TurnWait) && !r.inst.hasRoom(r.inst.localBytes) {
-		r.emitAbout(t, &event{kind: decisionQueued, name: id})
+		r.emitAbout(t, &event{kind: decisionQueued, name: id, correlationKey: tag})
 	}
 	return nil
 }
 
-// Binding says which version of its decision a DecisionWait or a TurnWait means.
-func (w *Wait) Binding() bpmn.Binding { return w.element.Decision.Binding }
+// Binding says which version of its decision a DecisionWait or a TurnWait means. A computed tag is in the place of its correlation key.
+func (w *Wait) Binding() bpmn.Binding {
+	b := w.element.Decision.Binding
+	b.Tag = cmp.Or(w.CorrelationKey, b.Tag)
+	return b
+}
 
 // IsDecided reports whether a wait's task has its result already, so that Decide needs no decision.
 func (w *Wait) IsDecided() bool { return w.Kind == TurnWait && w.token.finished }
@@ -47,15 +56,18 @@ func (r *Runner) Decide(inst *Instance, c Cause, waitID, key, fileKey uint64, de
 		r.complete(t)
 		return r.finish()
 	}
-	switch result, f := r.decide(t, id, decision); {
+	r.scope.clusterVariables = nil
+	result, f := r.decide(t, id, decision)
+	given := string(r.scope.clusterVariables) // Reevaluate needs them as they are now.
+	switch {
 	case w.Kind == DecisionWait && decision != nil && (r.hasReadWaitingResult() || !inst.hasTurn(w) && r.hasReadResultOf(t.element)),
 		w.awaitsConditions() && (f != nil || !inst.hasRoom(len(result))):
-		r.emitAbout(t, &event{kind: decisionQueued, name: id})
+		r.emitAbout(t, &event{kind: decisionQueued, name: id, correlationKey: w.CorrelationKey})
 	case f != nil:
-		r.emitAbout(t, &event{kind: decisionFailed, key: key, number: fileKey, name: id, dueAt: r.laterNow()})
+		r.emitAbout(t, &event{kind: decisionFailed, key: key, number: fileKey, name: id, dueAt: r.laterNow(), correlationKey: given})
 		r.raiseToEnterAgain(t, f)
 	default:
-		r.deliverInTurn(w, &event{kind: decisionEvaluated, key: key, number: fileKey, name: id, variables: result, dueAt: r.laterNow()})
+		r.deliverInTurn(w, &event{kind: decisionEvaluated, key: key, number: fileKey, name: id, variables: result, dueAt: r.laterNow(), correlationKey: given})
 	}
 	return r.finish()
 }
@@ -168,6 +180,9 @@ func (inst *Instance) Reevaluate(record *Record, decision *dmn.Decision, journal
 		}
 	}
 	r := Runner{inst: then, now: record.Item.EndedAt, WallsAhead: max(0, record.laterNow-record.Item.EndedAt)}
+	if record.clusterVariables != "" {
+		r.recordedClusterVariables = []byte(record.clusterVariables)
+	}
 	return r.evaluateDecision(then.token(record.task), decision), nil
 }
 

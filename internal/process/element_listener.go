@@ -15,13 +15,14 @@ import (
 //
 // The process has no token that could hold a job, and an event subprocess is entered by its start event.
 // Their start listeners therefore run on the start event's token. The process's end listeners run on the
-// last token that leaves it.
+// last token that leaves it, and its cancel listeners on a token of their own.
 
 var stageEvents = [stageCount]api.ListenerEvent{
 	starting: api.ListenerEvent_START, startingScope: api.ListenerEvent_START,
 	ending: api.ListenerEvent_END, endingProcess: api.ListenerEvent_END,
 	creatingTask: api.ListenerEvent_CREATING, assigningTask: api.ListenerEvent_ASSIGNING,
 	updatingTask: api.ListenerEvent_UPDATING, completingTask: api.ListenerEvent_COMPLETING, cancelingTask: api.ListenerEvent_CANCELING,
+	cancelingProcess: api.ListenerEvent_CANCEL,
 }
 
 func (s stage) event() api.ListenerEvent {
@@ -31,9 +32,17 @@ func (s stage) event() api.ListenerEvent {
 	return stageEvents[s]
 }
 
+// shownAt returns the event by which clients know the listeners that a token of an element runs in a stage.
+func (s stage) shownAt(e *bpmn.Element) api.ListenerEvent {
+	if s == starting && e.Kind == bpmn.MultiInstance {
+		return api.ListenerEvent_BEFORE_ALL
+	}
+	return s.event()
+}
+
 // listenedTo returns the token whose listeners t runs in a stage.
 func (t *token) listenedTo(at stage) *token {
-	if at == startingScope || at == endingProcess {
+	if at == startingScope || at == endingProcess || at == cancelingProcess {
 		return t.parent
 	}
 	return t
@@ -145,6 +154,8 @@ func (r *Runner) goOnAfterListener(t *token) {
 		r.enter(t)
 	case startingScope:
 		r.complete(t)
+	case cancelingProcess:
+		r.runCancelListener(t)
 	default:
 		r.depart(t)
 	}

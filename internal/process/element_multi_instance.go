@@ -100,7 +100,11 @@ func (t *token) presentCollection() []byte {
 	model := t.element.Loop
 	read := variables.Index{}
 	for _, name := range model.Items.Variables() {
-		if value := t.parent.lookup(name); value != nil {
+		scope := t // A listener may have set the variable there.
+		if name == model.Results {
+			scope = t.parent
+		}
+		if value := scope.lookup(name); value != nil {
 			read[name] = value
 		}
 	}

@@ -73,6 +73,9 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 	if at := slices.IndexFunc(inst.tokens, func(t *token) bool { return t.listeners.stage == cancelingTask }); at >= 0 {
 		return nil, refuse(api.Code_INVALID_STATE, "user task %d is being cancelled: try again when its listeners are done", inst.tokens[at].key)
 	}
+	if inst.runsCancelListeners() {
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d has been terminated, and only waits for its cancel listeners", inst.Key)
+	}
 	r.earlierWork += len(inst.Model.Elements) * elementWork / 2 // Planning goes through the whole model.
 	p, refusal := inst.planMigration(req)
 	if refusal == nil {

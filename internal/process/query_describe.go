@@ -34,6 +34,9 @@ func (inst *Instance) PackedJob(jobKey uint64, fetch []string) *api.Job {
 	described.Tags = inst.Tags()
 	described.LeaseToken = t.job.terms.orNone().LeaseToken
 	described.StoredLeaseEnd = t.job.terms.orNone().LeaseEnd
+	if !t.hasListenerJob() {
+		described.SecretInputs = t.element.Secrets
+	}
 	pendingResult := t.pendingResult
 	if t.listeners.stage == endingProcess {
 		t = &inst.root
@@ -75,7 +78,7 @@ func (t *token) describeJob() *api.Job {
 	owner := t.listenedTo(at)
 	described := &api.Job{
 		Key: t.job.key, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.jobHeaders(),
-		ElementId: owner.element.ID, ElementInstanceKey: owner.shownKey(), Kind: t.jobKind(), ListenerEvent: at.event(),
+		ElementId: owner.element.ID, ElementInstanceKey: owner.shownKey(), Kind: t.jobKind(), ListenerEvent: at.shownAt(t.element),
 	}
 	if terms := t.job.terms; terms != nil {
 		described.Priority = terms.Priority

@@ -29,6 +29,8 @@ type Record struct {
 	// task is the ID of a decision instance's token, and laterNow is what Runner.laterNow was at its evaluation.
 	task     uint64
 	laterNow int64
+	// clusterVariables is what that evaluation was given of them.
+	clusterVariables string
 }
 
 // HasOwner reports whether Owner is set.
@@ -267,7 +269,7 @@ func createdJob(m *foldedEvent) *api.Item {
 	t := m.token
 	at := t.listeners.stage
 	// These are the element's headers, which all its jobs share. Only an open job shows those that are made for it.
-	job := &api.Job{Kind: t.jobKind(), ListenerEvent: at.event()}
+	job := &api.Job{Kind: t.jobKind(), ListenerEvent: at.shownAt(t.element)}
 	if at == noListeners {
 		job.CustomHeaders = t.element.Job.Headers
 		job.Priority = m.priority()
@@ -450,6 +452,7 @@ func (r *recorder) noteDecision(m *foldedEvent) {
 	})
 	record.task = m.subject
 	record.laterNow = m.dueAt
+	record.clusterVariables = m.correlationKey
 	for _, result := range variables.All(m.variables) {
 		record.Item.DecisionInstance.Result = result
 	}

@@ -13,6 +13,11 @@ import (
 // An expressionScope is the variables that an element's expressions see.
 type expressionScope struct {
 	token *token
+	// runner and uses are for what the engine provides; see run_provided.go.
+	runner *Runner
+	uses   []feel.Use
+	// clusterVariables is what the latest expression or decision was given of those.
+	clusterVariables []byte
 	// mapped holds the results of the mappings once all have run, and assigned what the sources see of them until then.
 	mapped   store
 	assigned *feel.Assignments
@@ -46,6 +51,9 @@ func (s *expressionScope) Variable(name string) ([]byte, bool) {
 	case value == nil:
 		value = t.lookup(name)
 	}
+	if value == nil && name == feel.Provided {
+		value = s.provided()
+	}
 	s.inputs.note(name, value)
 	if s.read != nil {
 		s.read[name] = true
@@ -66,6 +74,8 @@ func (s *expressionScope) Seed() feel.Seed { return s.seed }
 // and none depends on where the steps have ended.
 func (r *Runner) seededScope() *expressionScope {
 	r.scope.inputs.reset()
+	r.scope.runner = r
+	r.scope.uses = nil
 	r.scope.seed = feel.Seed{r.inst.Key, r.inst.Version - r.inst.notes, r.draws}
 	r.draws++
 	return &r.scope
@@ -88,7 +98,9 @@ func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
 	if !r.mayEvaluate() {
 		return nil, tooMuchWork()
 	}
-	value, steps, err := expression.Eval(r.seededScope(), r.clock())
+	scope := r.seededScope()
+	scope.uses = expression.Uses()
+	value, steps, err := expression.Eval(scope, r.clock())
 	r.chargeExpression(expressionWork + steps*feelStepWork)
 	if err != nil {
 		return nil, fail(extractValueError, "evaluating %.200q failed: %v%s", expression, err, r.scope.inputs.explain())

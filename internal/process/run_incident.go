@@ -73,6 +73,8 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 		r.retryJob(t)
 	case t.listeners.stage.changesTask():
 		r.continueTaskChange(t)
+	case t.element.Kind == bpmn.Cancellation:
+		r.runCancelListener(t)
 	case leaving:
 		r.depart(t)
 	case t.finished:

@@ -49,6 +49,9 @@ func (r *Runner) Terminate(inst *Instance, c Cause, skipListeners bool) []byte {
 	r.begin(inst, &c)
 	if skipListeners {
 		r.skipCancelingListeners()
+		r.empty(&inst.root)
+		r.endInstance(instanceTerminated)
+		return r.finish()
 	}
 	return r.finishByTerminating()
 }

@@ -108,6 +108,8 @@ func (r *Runner) run() {
 	case r.mustTerminate:
 		r.terminateInstance(instanceEmptied, instanceEmptying)
 	case inst.root.children == 0 && r.holdsEnd():
+	case inst.root.children == 0 && inst.Terminating() && inst.Model.Cancellation != nil:
+		r.beginCancelListeners()
 	case inst.root.children == 0 && inst.Terminating():
 		r.endInstance(instanceEmptied)
 	case inst.root.children == 0:

@@ -93,6 +93,8 @@ type Host interface {
 	StartsSuspended(inst *Instance) bool
 	// HeldElements returns the sorted ids that the suspension of a definition has named.
 	HeldElements(definition uint64) []string
+	// ClusterVariables returns those of the whole cluster, and those of a tenant. The caller must not change them.
+	ClusterVariables(tenant string) (global, own []*api.ClusterVariable)
 	// ParentIsSuspended reports whether an instance has a suspended parent in its call tree.
 	ParentIsSuspended(inst *Instance) bool
 	// ContextOfWait returns that of a MessageWait or a ConditionWait which an earlier step has opened.
@@ -176,13 +178,15 @@ type Runner struct {
 	staged             []event
 	writes             []write
 	transientVariables transientVariables
-	// passedDown has the variables of the calls that this step has opened, by wait.
-	passedDown map[uint64][]byte
+	// recordedClusterVariables is for Reevaluate, whose runner has no host.
+	recordedClusterVariables []byte
+	// passedDown has the inputs of the calls that this step has opened, by wait.
+	passedDown map[uint64]CallInput
 }
 
 // NewRunner returns a runner that reports to host.
 func NewRunner(host Host) *Runner {
-	return &Runner{host: host, passedDown: map[uint64][]byte{}, closings: closings{tokenContexts: map[uint64]TokenContext{}}}
+	return &Runner{host: host, passedDown: map[uint64]CallInput{}, closings: closings{tokenContexts: map[uint64]TokenContext{}}}
 }
 
 // Work returns the work of all steps so far. The difference over some steps is
@@ -446,6 +450,9 @@ func (IdleHost) StartsSuspended(*Instance) bool { return false }
 
 // ParentIsSuspended implements Host.
 func (IdleHost) ParentIsSuspended(*Instance) bool { return false }
+
+// ClusterVariables implements Host.
+func (IdleHost) ClusterVariables(string) (_, _ []*api.ClusterVariable) { return nil, nil }
 
 // HeldElements implements Host.
 func (IdleHost) HeldElements(uint64) []string { return nil }

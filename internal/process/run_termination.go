@@ -15,7 +15,7 @@ import (
 // or a terminate end event. It does not complete until the termination has ended. A completion condition
 // needs no sequel, because its scope waits for all its children anyway.
 
-// Terminating reports whether the instance has been terminated, but for the listeners of some user tasks.
+// Terminating reports whether the instance has been terminated, but for its cancel listeners or those of some user tasks.
 func (inst *Instance) Terminating() bool {
 	return inst.root.termination.begun && inst.State == api.State_ACTIVE
 }
@@ -108,11 +108,43 @@ func (r *Runner) concludeTermination(t *token) {
 func (r *Runner) terminateInstance(ifEnded, ifTerminating eventKind) {
 	root := &r.inst.root
 	r.empty(root)
-	if root.children == 0 {
+	if root.children == 0 && r.inst.Model.Cancellation == nil {
 		r.endInstance(ifEnded)
-	} else if !root.termination.begun {
+		return
+	}
+	if !root.termination.begun {
 		r.emitAbout(root, &event{kind: ifTerminating})
 	}
+	if root.children == 0 {
+		r.beginCancelListeners()
+	}
+}
+
+// beginCancelListeners places the token that runs them, in a terminating instance that has no other left.
+func (r *Runner) beginCancelListeners() {
+	r.mustTerminate = false
+	t := r.activate(&r.inst.root, r.inst.Model.Cancellation)
+	r.markTerminating(t, nil)
+	r.runCancelListener(t)
+}
+
+// runCancelListener creates the job of the next one, or ends the instance.
+func (r *Runner) runCancelListener(t *token) {
+	listener := t.nextListener(cancelingProcess)
+	if listener == nil {
+		r.emitAbout(t, &event{kind: elementTerminated})
+		r.endInstance(instanceEmptied)
+		return
+	}
+	r.scope.reset(t)
+	r.staged = r.staged[:0]
+	if f := r.runListener(t, cancelingProcess, listener); f != nil {
+		r.raise(t, f)
+	}
+}
+
+func (inst *Instance) runsCancelListeners() bool {
+	return inst.Terminating() && inst.hasChild(&inst.root, func(t *token) bool { return t.element.Kind == bpmn.Cancellation })
 }
 
 // skipCancelingListeners cancels at once the tasks for which a termination would wait.

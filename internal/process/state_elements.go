@@ -158,12 +158,14 @@ const (
 	updatingTask
 	completingTask
 	cancelingTask
+	// cancelingProcess runs the cancel listeners of the process.
+	cancelingProcess
 	stageCount
 )
 
 func (s stage) isLeaving() bool { return s == ending || s == endingProcess }
 
-func (s stage) changesTask() bool { return s >= creatingTask }
+func (s stage) changesTask() bool { return s >= creatingTask && s <= cancelingTask }
 
 // listenerProgress says how far a token has come with its listeners. It outlasts the last listener of an
 // element's start or end, so that resolving a later incident repeats neither the listeners nor the mappings.

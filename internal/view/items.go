@@ -104,6 +104,7 @@ func (s *Search) admitsItem(kept shard.Kept, item *api.Item, holder process.Acti
 		item.UserTask.BusinessId = kept.BusinessID
 		item.UserTask.RootInstanceKey = kept.RootKey()
 		item.UserTask.ProcessName = kept.Model.Name
+		item.UserTask.Suspended = item.UserTask.EndedAt == 0 && kept.Suspended()
 		return s.admits(ofState(item), ofUserTask(item.UserTask), ofTaskVariables(kept.Instance, holder))
 	case item.Job != nil:
 		return s.admits(ofState(item), ofWait(item.Wait), ofJob(item.Job, item.JobProgress))

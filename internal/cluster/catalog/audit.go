@@ -47,6 +47,10 @@ func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 		return "DROP_INDEX", describeIndex(c.Index)
 	case c.Index != nil:
 		return "CREATE_INDEX", describeIndex(c.Index)
+	case c.ClusterVariable != nil && len(c.ClusterVariable.Value) == 0:
+		return "DELETE_CLUSTER_VARIABLE", []string{"cluster variable " + c.ClusterVariable.Variable().Name}
+	case c.ClusterVariable != nil:
+		return "SET_CLUSTER_VARIABLE", []string{"cluster variable " + c.ClusterVariable.Variable().Name}
 	case c.JobLimit != nil && c.JobLimit.LimitsNothing():
 		return "REMOVE_JOB_LIMIT", []string{"job type " + api.Bare(c.JobLimit.Type)}
 	case c.JobLimit != nil:

@@ -68,7 +68,10 @@ func (m *StateMachine) goBeyond(stamp uint64) {
 // beginEra declares each index anew, because a lost change may have had the shards drop it.
 func (m *Map) beginEra(era uint32, version uint64) {
 	m.era = era
-	settings := &record.ProcessSettings{Version: m.stamp(version), Suspended: m.processSettings.GetSuspended(), Held: m.processSettings.GetHeld()}
+	settings := &record.ProcessSettings{
+		Version: m.stamp(version), Suspended: m.processSettings.GetSuspended(), Held: m.processSettings.GetHeld(),
+		ClusterVariables: m.processSettings.GetClusterVariables(),
+	}
 	for _, index := range m.processSettings.GetIndexes() {
 		settings.Indexes = append(settings.Indexes, &record.VariableIndex{ProcessId: index.ProcessId, Variable: index.Variable, Since: settings.Version})
 	}

@@ -206,6 +206,8 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 		return m.suspend(cmd.Suspend, change)
 	case cmd.Index != nil:
 		return m.index(cmd.Index, change)
+	case cmd.ClusterVariable != nil:
+		return m.setClusterVariable(cmd.ClusterVariable, change)
 	case cmd.JobLimit != nil:
 		return m.setJobLimit(cmd.JobLimit, change)
 	case cmd.Tenant != nil:

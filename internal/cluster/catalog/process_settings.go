@@ -19,7 +19,7 @@ const (
 )
 
 func changesProcessSettings(c *record.Change) bool {
-	return len(c.Suspended) > 0 || len(c.Resumed) > 0 || c.Index != nil
+	return len(c.Suspended) > 0 || len(c.Resumed) > 0 || c.Index != nil || c.ClusterVariable != nil
 }
 
 // applyProcessSettings replaces the settings, which earlier maps share.
@@ -33,7 +33,9 @@ func (m *Map) applyProcessSettings(c *record.Change, stamp uint64) {
 	} else if c.Index != nil {
 		indexes = append(indexes, &record.VariableIndex{ProcessId: c.Index.ProcessId, Variable: c.Index.Variable, Since: stamp})
 	}
-	m.processSettings = &record.ProcessSettings{Version: stamp, Suspended: suspended, Indexes: indexes, Held: m.heldAfter(c, suspended)}
+	m.processSettings = &record.ProcessSettings{
+		Version: stamp, Suspended: suspended, Indexes: indexes, Held: m.heldAfter(c, suspended), ClusterVariables: m.clusterVariablesAfter(c.ClusterVariable),
+	}
 	m.startEventsVersion = stamp
 }
 

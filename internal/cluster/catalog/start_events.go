@@ -70,7 +70,7 @@ func sortedSet(names []string) []string {
 
 // rolloutOf returns the rollout that the answer to a command must wait for, or nil.
 func (m *Map) rolloutOf(cmd *record.CatalogCommand) *record.Rollout {
-	if cmd.Suspend != nil || cmd.Index != nil || cmd.Settings != nil || m.unreachedEra != 0 && !cmd.Backup {
+	if cmd.Suspend != nil || cmd.Index != nil || cmd.ClusterVariable != nil || cmd.Settings != nil || m.unreachedEra != 0 && !cmd.Backup {
 		return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 	}
 	return m.rolloutFor(m.processesIn(cmd.Deploy, cmd.Delete))

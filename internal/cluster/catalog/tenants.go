@@ -104,6 +104,8 @@ func (m *Map) tenantOf(c *record.Change) string {
 	switch changed := slices.Concat(c.Suspended, c.Resumed, []uint64{c.Deleted}); {
 	case c.Tenant != nil:
 		return c.Tenant.Id
+	case c.ClusterVariable != nil:
+		return cmp.Or(c.ClusterVariable.Variable().Owner, api.AllTenants)
 	case c.JobLimit != nil:
 		return api.TenantOf(c.JobLimit.Type)
 	case c.Index != nil:

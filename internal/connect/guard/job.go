@@ -28,7 +28,7 @@ func (j Job) readBy(o feel.Outline) variables.Index {
 		if o.Hidden != nil && o.Hidden(name) {
 			value, isKnown = j.Hidden(name)
 		}
-		if !isKnown {
+		if !isKnown || value == nil && name == feel.Provided {
 			return nil
 		}
 		if value != nil {

@@ -126,6 +126,11 @@ func Sample(req *api.Request) *api.Response {
 	case *api.Request_GetAuditLog:
 		entry := &api.AuditEntry{Version: 4, Time: Time, Actor: "ada", Action: "DEPLOY", Subjects: []string{"process shipment version 2"}}
 		resp.Result = &api.Response_AuditLog{AuditLog: &api.AuditLog{Entries: []*api.AuditEntry{entry}}}
+	case *api.Request_GetClusterVariables:
+		limits := []*api.ClusterVariable{
+			{Name: "limit", Value: []byte("5")}, {Name: "limit", Owner: api.DefaultTenant, Value: []byte("7")}, {Name: "limit", Owner: "acme", Value: []byte("6")},
+		}
+		resp.Result = &api.Response_ClusterVariables{ClusterVariables: &api.ClusterVariables{Items: limits}}
 	case *api.Request_GetTenants:
 		resp.Result = &api.Response_Tenants{Tenants: &api.Tenants{Tenants: []*api.Tenant{{Id: "acme", Name: "Acme"}, {Id: "zenith", Name: "Zenith"}}}}
 	case *api.Request_BeginBackup:

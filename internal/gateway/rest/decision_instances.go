@@ -29,6 +29,7 @@ type DecisionInstance struct {
 	DecisionDefinitionType        string       `json:"decisionDefinitionType"`
 	RootDecisionDefinitionKey     Key          `json:"rootDecisionDefinitionKey" doc:"The same as decisionDefinitionKey."`
 	ElementInstanceKey            NullableKey  `json:"elementInstanceKey"`
+	StorageOrdinal                Null         `json:"storageOrdinal"`
 	Owner
 }
 

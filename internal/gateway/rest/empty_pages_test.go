@@ -93,8 +93,8 @@ func TestNoPageIsEmptyOnlyBecauseAShardIsMissing(t *testing.T) {
 	bodies := map[string]string{"/v2/process-definitions/statistics/process-instances-by-version": `{"filter": {"processDefinitionId": "p"}}`}
 	tried := 0
 	for _, r := range routes {
-		// Shards have no part in the list of tenants.
-		if r.method != http.MethodPost || !listsMatches(r.path) || strings.HasPrefix(r.path, tenantsPath) {
+		// Shards have no part in the lists of tenants and of cluster variables. Wait states are read from one instance, and not searched for.
+		if r.method != http.MethodPost || !listsMatches(r.path) || strings.HasPrefix(r.path, tenantsPath) || strings.HasPrefix(r.path, "/v2/cluster-variables") || r.path == waitStatesPath {
 			continue
 		}
 		tried++

@@ -117,6 +117,7 @@ type Incident struct {
 	ElementID          string      `json:"elementId"`
 	ElementInstanceKey Key         `json:"elementInstanceKey"`
 	JobKey             NullableKey `json:"jobKey"`
+	StorageOrdinal     Null        `json:"storageOrdinal"`
 	Owner
 }
 
@@ -125,7 +126,7 @@ func incidentOf(item *api.Item) Incident {
 	i := item.Element.Incident
 	return Incident{
 		Key(i.Key), item.State, i.Type, i.Message, timeOf(i.RaisedAt),
-		e.ElementId, Key(e.Key), NullableKey(i.JobKey), ownerOf(item.Instance),
+		e.ElementId, Key(e.Key), NullableKey(i.JobKey), Null{}, ownerOf(item.Instance),
 	}
 }
 
@@ -166,6 +167,7 @@ type Variable struct {
 	IsTruncated bool   `json:"isTruncated"`
 	ScopeKey    Key    `json:"scopeKey" doc:"The key of the instance or the element."`
 	VariableKey Key    `json:"variableKey" doc:"It follows from the instance, the scope and the name."`
+	Metadata    Null   `json:"metadata"`
 	Owner
 }
 
@@ -175,5 +177,5 @@ func variablePageOf(resp *api.Response) VariablePage {
 
 func variableOf(item *api.Item) Variable {
 	v := item.Variable
-	return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.Key), ownerOf(item.Instance)}
+	return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.Key), Null{}, ownerOf(item.Instance)}
 }

@@ -38,7 +38,7 @@ func FuzzBodies(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, index uint8, id, body string) {
 		route := routes[int(index)%len(routes)]
-		r := newRequest(route.method, strings.NewReplacer("{key}", "1", "{id}", "1", "{tenantId}", "acme", "{link}", sampleLink).Replace(route.path), body)
+		r := newRequest(route.method, strings.NewReplacer(tenantVariablesPath, "/v2/cluster-variables/tenants/%3Cdefault%3E", "{key}", "1", "{id}", "1", "{tenantId}", "acme", "{name}", "limit", "{link}", sampleLink).Replace(route.path), body)
 		r.Header.Set(RequestIDHeader, id)
 		passed = nil
 		w := answer(h, r)

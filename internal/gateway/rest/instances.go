@@ -139,6 +139,7 @@ type View struct {
 	RootProcessInstanceKey      Key          `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
 	ProcessDefinitionVersionTag NullableText `json:"processDefinitionVersionTag"`
 	SuspendedDate               NullableTime `json:"suspendedDate"`
+	StorageOrdinal              Null         `json:"storageOrdinal"`
 }
 
 func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }

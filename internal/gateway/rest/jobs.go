@@ -49,7 +49,7 @@ type job struct {
 	Deadline               int64           `json:"deadline" doc:"The end of the lease, in milliseconds since the Unix epoch."`
 	Variables              storedVariables `json:"variables"`
 	Kind                   string          `json:"kind" doc:"BPMN_ELEMENT, EXECUTION_LISTENER, TASK_LISTENER or AD_HOC_SUB_PROCESS."`
-	ListenerEventType      string          `json:"listenerEventType" doc:"START, END, CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING for a listener, and otherwise UNSPECIFIED."`
+	ListenerEventType      string          `json:"listenerEventType" doc:"START, END, BEFORE_ALL, CANCEL, CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING for a listener, and otherwise UNSPECIFIED."`
 	Tags                   []string        `json:"tags" doc:"Those of its instance."`
 	PhysicalTenantID       string          `json:"physicalTenantId" doc:"Always default."`
 	Priority               int32           `json:"priority" doc:"Jobs with a higher one go first."`

@@ -18,6 +18,7 @@ var nullableSchemas = map[reflect.Type]dict{
 	reflect.TypeFor[NullableKey]():  {"type": []string{"string", "null"}, "pattern": digits["pattern"]},
 	reflect.TypeFor[NullableText](): {"type": []string{"string", "null"}},
 	reflect.TypeFor[NullableTime](): {"type": []string{"string", "null"}, "format": "date-time"},
+	reflect.TypeFor[DueDate]():      {"type": []string{"integer", "string", "null"}},
 	reflect.TypeFor[Null]():         {"type": "null"},
 }
 

@@ -47,6 +47,7 @@ type FoundJob struct {
 	CreationTime       NullableTime    `json:"creationTime"`
 	LastUpdateTime     Time            `json:"lastUpdateTime"`
 	EndTime            NullableTime    `json:"endTime"`
+	StorageOrdinal     Null            `json:"storageOrdinal"`
 	Owner
 
 	ErrorCode                NullableText `json:"errorCode"`

@@ -116,6 +116,7 @@ func HandleSelf(mux *Mux, self Self) {
 			w.WriteHeader(http.StatusNoContent)
 		}
 	})
+	mux.Handle("GET", clusterStatusPath, api.RoleAnyone, func(w http.ResponseWriter, r *http.Request) { serveStatus(self, w, r) })
 	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) }, "command", "instance")
 	mux.Handle("POST", foundingPath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveFounding(self, w, r) })
 	mux.HandleGranted("GET", promotionPath, api.RoleRead, api.MayMonitor, func(w http.ResponseWriter, r *http.Request) { servePromotion(self, w, r) })
@@ -165,4 +166,18 @@ func problemOfOrder(err error) *Problem {
 		return problemOf(api.Failure(api.Code_UNKNOWN, "the request ended before its answer came, and it may still take effect"))
 	}
 	return problemOf(api.Failure(api.Code_INVALID_STATE, "%v", err))
+}
+
+const clusterStatusPath = "/cluster/v2/status"
+
+// serveStatus needs no token, so it tells only what /readyz does, and asks no other node.
+func serveStatus(self Self, w http.ResponseWriter, r *http.Request) {
+	type status struct {
+		Status string `json:"status"`
+	}
+	if self.WhyNotReady(r.Context()) != "" {
+		send(w, http.StatusServiceUnavailable, jsonType, status{"DOWN"})
+	} else {
+		send(w, http.StatusOK, jsonType, status{"HEALTHY"})
+	}
 }

@@ -77,14 +77,22 @@ func searchTenants(c *call, b *tenantSearch) *TenantPage {
 	all := slices.DeleteFunc(list(resp.GetTenants().GetTenants(), tenantOf), func(t Tenant) bool {
 		return t.TenantID != cmp.Or(b.Filter.TenantID, t.TenantID) || t.Name != cmp.Or(b.Filter.Name, t.Name)
 	})
-	for _, by := range slices.Backward(b.Sort) {
-		field := tenantSortFields[by.Field]
-		sign := map[string]int{"": 1, "ASC": 1, "DESC": -1}[by.Order]
-		if field == nil || sign == 0 {
-			c.invalid("tenants cannot be sorted like that: give the field tenantId or name, and the order ASC or DESC")
-			return nil
-		}
-		slices.SortStableFunc(all, func(a, b Tenant) int { return sign * cmp.Compare(field(a), field(b)) })
+	if !sortByTexts(all, b.Sort, tenantSortFields) {
+		c.invalid("tenants cannot be sorted like that: give the field tenantId or name, and the order ASC or DESC")
+		return nil
 	}
 	return new(TenantPage(pageAt(c, b.Page, all, Coverage{catalogPosition(resp.GetCatalogVersion()), []uint64{}})))
+}
+
+// sortByTexts reports false for an unknown field or order.
+func sortByTexts[T any](all []T, sort []sorting, fields map[string]func(T) string) bool {
+	for _, by := range slices.Backward(sort) {
+		field := fields[by.Field]
+		sign := map[string]int{"": 1, "ASC": 1, "DESC": -1}[by.Order]
+		if field == nil || sign == 0 {
+			return false
+		}
+		slices.SortStableFunc(all, func(a, b T) int { return sign * cmp.Compare(field(a), field(b)) })
+	}
+	return true
 }

@@ -36,6 +36,7 @@ type UserTask struct {
 	RootProcessInstanceKey Key             `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
 	ProcessName            string          `json:"processName" doc:"The process's id, if it has no name."`
 	BusinessID             NullableText    `json:"businessId" doc:"That of its instance."`
+	IsSuspended            bool            `json:"isSuspended" doc:"It is open, and its instance is suspended."`
 	JournalVersion         uint64          `json:"journalVersion" doc:"The last event of the instance that this reflects."`
 }
 
@@ -49,7 +50,7 @@ func userTaskOf(u *api.UserTask) UserTask {
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
 		FormID: u.GetFormId(), FormKey: NullableKey(u.GetFormKey()), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
 		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()), BusinessID: NullableText(u.GetBusinessId()),
-		JournalVersion: u.GetJournalVersion(), RootProcessInstanceKey: rootOf(u), ProcessName: u.GetProcessName(),
+		JournalVersion: u.GetJournalVersion(), RootProcessInstanceKey: rootOf(u), ProcessName: u.GetProcessName(), IsSuspended: u.GetSuspended(),
 	}
 }
 

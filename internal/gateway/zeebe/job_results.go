@@ -22,6 +22,8 @@ var listenerEvents = map[api.ListenerEvent]zeebepb.Job_ListenerEvent{
 	api.ListenerEvent_UPDATING:    zeebepb.Job_UPDATING,
 	api.ListenerEvent_COMPLETING:  zeebepb.Job_COMPLETING,
 	api.ListenerEvent_CANCELING:   zeebepb.Job_CANCELING,
+	// The manual of the gRPC protocol gives these no number.
+	api.ListenerEvent_CANCEL: zeebepb.Job_NONE, api.ListenerEvent_BEFORE_ALL: zeebepb.Job_NONE,
 }
 
 func taskPropertiesOf(change *api.TaskChange) *zeebepb.TaskProperties {

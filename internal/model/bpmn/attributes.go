@@ -32,7 +32,7 @@ var extensionAttributes = map[string][]string{
 	"output":                {"source", "target"},
 	"subscription":          {"correlationKey"},
 	"script":                {"expression", "resultVariable"},
-	"calledElement":         {"processId", "bindingType", "versionTag", "propagateAllParentVariables", "propagateAllChildVariables"},
+	"calledElement":         {"processId", "bindingType", "versionTag", "propagateAllParentVariables", "propagateAllChildVariables", "businessId"},
 	"calledDecision":        {"decisionId", "bindingType", "versionTag", "resultVariable"},
 	"formDefinition":        {"formId", "bindingType", "versionTag", "formKey", "externalReference"},
 	"assignmentDefinition":  {"assignee", "candidateUsers", "candidateGroups"},
@@ -96,20 +96,34 @@ func (p *parser) checkBoolean(n *node, name string) {
 	}
 }
 
-// refuseClusterValues refuses an expression that reads what a Camunda cluster would provide. It would be null here.
+// refuseClusterValues refuses an expression that reads what the engine provides, in a place where that would be null.
 func (p *parser) refuseClusterValues(n *node, value string) {
 	source, isExpression := strings.CutPrefix(strings.TrimSpace(value), "=")
-	if !isExpression || !strings.Contains(source, "camunda") {
+	if !isExpression || !strings.Contains(source, feel.Provided) {
 		return
 	}
-	expression, err := feel.Functions{feel.Typed}.Compile(source)
+	expression, err := feel.Compile(source)
 	if err != nil {
 		return
 	}
 	for _, use := range expression.Uses() {
-		if path := use.Path; len(path) > 1 && path[0] == "camunda" && oneOf(path[1], "vars", "secrets", "processInstance") {
-			p.refuse(n, "camunda.%s is not provided, and would be null: pass the value as a variable, or let the worker supply it", path[1])
+		path := use.Path
+		switch {
+		case len(path) < 2 || path[0] != feel.Provided:
+		case isSecret(path) && !n.is("input"):
+			p.refuse(n, "camunda.secrets is resolved only in an input mapping: move it there")
+			return
+		case oneOf(path[1], "vars", "processInstance") && n.isEvaluatedWithoutInstance():
+			p.refuse(n, "camunda.%s would be null in a header, a property or the trigger of a process's start event: map it to a variable, or write the value", path[1])
 			return
 		}
 	}
+}
+
+func (n *node) isEvaluatedWithoutInstance() bool {
+	if n.is("header") || n.is("property") && n.attr("name") != fairnessProperty {
+		return true
+	}
+	definition := n.parent
+	return definition != nil && isEventDefinition(definition.Name.Local) && definition.parent.is("startEvent") && definition.parent.parent.is("process")
 }

@@ -1,6 +1,10 @@
 package bpmn
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/feel"
+)
 
 // BindingType says which version of another resource a model means.
 type BindingType uint8
@@ -17,6 +21,8 @@ type Binding struct {
 	ID   Text
 	Type BindingType
 	Tag  string
+	// TagFrom gives the tag, if that is an expression. Only a decision's can be.
+	TagFrom *feel.Expression
 }
 
 // binding reads an extension whose attribute idAttr names the resource.
@@ -28,7 +34,13 @@ func (p *parser) binding(n *node, idAttr string) Binding {
 		b.Type = SameDeployment
 	case "versionTag":
 		b.Type = ByVersionTag
-		b.Tag = p.fixed(n, "version tag", n.attr("versionTag"))
+		if n.is("calledDecision") {
+			tag := p.name(n, "version tag", n.attr("versionTag"))
+			b.Tag = tag.Static
+			b.TagFrom = tag.Expression
+		} else {
+			b.Tag = p.fixed(n, "version tag", n.attr("versionTag"))
+		}
 	default:
 		p.refuse(n, "the binding type %.40q is not known: choose latest, deployment or versionTag", kind)
 	}

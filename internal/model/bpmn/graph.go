@@ -46,6 +46,7 @@ func (p *parser) process(n *node) *Process {
 		markReach(g.Process)
 		markJoinsAhead(g.Process)
 	}
+	g.addCancellation(root)
 	g.Excerpt = p.excerpt()
 	return g.Process
 }
@@ -95,6 +96,7 @@ func (g *graph) place(e *Element, n *node, scope *Element) {
 	g.add(e, n, scope)
 	if e.Kind != unsupported {
 		g.listeners(e, n)
+		g.secretInputs(e, n)
 	}
 	if c := e.condition(); c != nil {
 		g.watch(e, c)

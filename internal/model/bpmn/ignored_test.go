@@ -49,7 +49,8 @@ func TestWhatWouldRunWronglyIsRefusedButStillLoads(t *testing.T) {
 		<process id="p" isExecutable="true"><startEvent id="start"><extensionElements>%s</extensionElements></startEvent></process></definitions>`
 	for extensions, want := range map[string]string{
 		`<z:properties><z:property name="inbound.type" value="io.camunda:aws-sqs:1"/></z:properties>`:         "nothing will trigger this",
-		`<z:ioMapping><z:output source="=camunda.vars.env.URL" target="url"/></z:ioMapping>`:                  "camunda.vars is not provided",
+		`<z:ioMapping><z:output source="=camunda.vars.env.URL" target="url"/></z:ioMapping>`:                  "",
+		`<z:properties><z:property name="url" value="=camunda.vars.env.URL"/></z:properties>`:                 "camunda.vars would be null",
 		`<z:ioMapping><z:output source="=order.camunda.vars /* camunda.vars */" target="url"/></z:ioMapping>`: "",
 	} {
 		xml := fmt.Appendf(nil, file, extensions)

@@ -11,7 +11,7 @@ import (
 type Listeners struct {
 	// Headers are the element's. A listener's job has them as well as its own.
 	Headers []byte
-	byEvent [api.ListenerEvent_CANCELING + 1][]*Job
+	byEvent [api.ListenerEvent_CANCEL + 1][]*Job
 }
 
 // On returns the listeners of an event, in the order in which they run. l may be nil.
@@ -23,7 +23,9 @@ func (l *Listeners) On(event api.ListenerEvent) []*Job {
 }
 
 var (
-	executionEvents = map[string]api.ListenerEvent{"start": api.ListenerEvent_START, "end": api.ListenerEvent_END}
+	executionEvents = map[string]api.ListenerEvent{
+		"start": api.ListenerEvent_START, "end": api.ListenerEvent_END, "cancel": api.ListenerEvent_CANCEL, "beforeAll": api.ListenerEvent_BEFORE_ALL,
+	}
 	// Older models have the short names.
 	taskEvents = map[string]api.ListenerEvent{
 		"creating": api.ListenerEvent_CREATING, "assigning": api.ListenerEvent_ASSIGNING,
@@ -47,9 +49,11 @@ func (p *parser) listeners(e *Element, n *node) {
 		case !listener.is("executionListener"):
 			p.refuseUnsupported(listener)
 		case !known:
-			p.refuse(listener, "the listener's event type %.40q is not supported: choose start or end", listener.attr("eventType"))
+			p.refuse(listener, "the listener's event type %.40q is not supported: choose start, end, beforeAll or cancel", listener.attr("eventType"))
 		case e.cannotListenTo(event) != "":
 			p.refuse(listener, "%s", e.cannotListenTo(event))
+		case event == api.ListenerEvent_BEFORE_ALL: // It is a start listener of the body.
+			p.addListener(e.Scope, n, listener, api.ListenerEvent_START)
 		default:
 			p.addListener(e, n, listener, event)
 		}
@@ -74,6 +78,10 @@ func (p *parser) listeners(e *Element, n *node) {
 func (e *Element) cannotListenTo(event api.ListenerEvent) string {
 	isGateway := slices.Contains([]Kind{ExclusiveGateway, InclusiveGateway, ParallelGateway, EventGateway}, e.Kind)
 	switch {
+	case event == api.ListenerEvent_CANCEL && e.Kind != Root:
+		return "only a process can have cancel listeners: move it there"
+	case event == api.ListenerEvent_BEFORE_ALL && (e.Scope == nil || e.Scope.Kind != MultiInstance):
+		return "only a multi-instance activity can have beforeAll listeners: use a start listener"
 	case event == api.ListenerEvent_START && (e.Kind == StartEvent || e.Kind == BoundaryEvent):
 		return "a start or boundary event cannot have start listeners: use an end listener"
 	case event == api.ListenerEvent_START:
@@ -98,4 +106,12 @@ func (p *parser) addListener(e *Element, owner, n *node, event api.ListenerEvent
 	job := p.jobDefinition(n)
 	job.Headers = p.headers(n.child(zeebeSpace, "taskHeaders"))
 	e.Listeners.byEvent[event] = append(e.Listeners.byEvent[event], job)
+}
+
+// addCancellation adds the element at which the process's cancel listeners run, if it has any.
+func (g *graph) addCancellation(root *Element) {
+	if len(root.Listeners.On(api.ListenerEvent_CANCEL)) > 0 {
+		g.Cancellation = &Element{Index: len(g.Elements), ID: root.ID + "#cancel", Name: "Cancel listeners", Type: "UNSPECIFIED", Kind: Cancellation, Scope: root}
+		g.Elements = append(g.Elements, g.Cancellation)
+	}
 }

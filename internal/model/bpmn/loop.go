@@ -69,5 +69,9 @@ func pathOf(expression *feel.Expression) []string {
 	if !plainPath.MatchString(source) || oneOf(source, "null", "true", "false") {
 		return nil
 	}
-	return strings.Split(source, ".")
+	path := strings.Split(source, ".")
+	if len(path) > 1 && path[0] == feel.Provided && oneOf(path[1], "vars", "processInstance") {
+		return nil // That is no variable, and a local one of its name would hide it.
+	}
+	return path
 }

@@ -74,7 +74,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(models.Shipment)
 	f.Add(models.MidnightRelease)
 	for seed := range uint64(20) {
-		f.Add(bpmntest.Sketch("p", bpmntest.Random{Shape: seed, Trim: seed, Calls: "q"}.Sketch()))
+		f.Add(bpmntest.Sketch("p", bpmntest.Random{Shape: seed, Trim: seed, Calls: "q", Recent: true}.Sketch()))
 	}
 	f.Fuzz(func(t *testing.T, xml []byte) {
 		processes, err := Parse("m.bpmn", xml)

@@ -179,6 +179,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		}
 		for _, e := range process.Elements {
 			if e.Call != nil {
+				deployed.NamesChildren = deployed.NamesChildren || e.Call.BusinessID != nil && *e.Call.BusinessID != bpmn.Text{}
 				p.need(deployed, e, "process", e.Call.Process)
 			} else if e.Decision != nil {
 				p.need(deployed, e, "decision", e.Decision.Binding)

@@ -24,9 +24,9 @@ type compiler struct {
 	// readingNodes counts those of them that build nothing.
 	readingNodes int
 	height       int
-	// typed says that outside has Typed. Only then are the uses noted.
-	typed bool
-	uses  []Use
+	// typed says that outside has Typed. The uses are noted only then, or if the source has the name Provided.
+	typed, mayReadProvided bool
+	uses                   []Use
 }
 
 type local struct {
@@ -46,7 +46,7 @@ func (c *compiler) compile(n node) code {
 	}
 	outer := len(c.locals)
 	run := c.compileNode(n)
-	if c.typed {
+	if c.typed || c.mayReadProvided {
 		c.noteUse(n)
 	}
 	c.locals = c.locals[:outer]

@@ -92,7 +92,7 @@ func (f Functions) assemble(source string, read func() node) (e *Expression, err
 			panic(r)
 		}
 	}()
-	c := compiler{slots: map[string]int{}, outside: f, typed: slices.Contains(f, Typed)}
+	c := compiler{slots: map[string]int{}, outside: f, typed: slices.Contains(f, Typed), mayReadProvided: strings.Contains(source, Provided)}
 	tree := read()
 	run := c.compile(tree)
 	names := slices.Sorted(maps.Keys(c.slots))

@@ -13,7 +13,10 @@ type Use struct {
 	AsText bool
 }
 
-// Uses returns those of an expression that was compiled with Typed.
+// Provided is the name under which expressions find what the engine provides. A variable of that name hides it all.
+const Provided = "camunda"
+
+// Uses returns those of an expression that was compiled with Typed, or that reads Provided.
 func (e *Expression) Uses() []Use { return e.uses }
 
 // A spelledNode gives the text of a number, a date, a time or a duration, and any other value as it is.

@@ -88,6 +88,8 @@ var readDescriptors = []described{
 		rule: func(op *GetTenants, _ *Request, _ *Caller) Rule { return Rule{Actions: AnyAction, Scope: &op.Scope} }}),
 	describe((*Request).GetGetJobLimits, descriptor[*GetJobLimits]{role: RoleRead,
 		rule: func(op *GetJobLimits, _ *Request, _ *Caller) Rule { return Rule{Scope: &op.Scope} }}),
+	describe((*Request).GetGetClusterVariables, descriptor[*GetClusterVariables]{role: RoleRead,
+		rule: func(op *GetClusterVariables, _ *Request, _ *Caller) Rule { return Rule{Scope: &op.Scope} }}),
 	describe((*Request).GetGetBackup, descriptor[*GetBackup]{role: RoleRead, rule: always[*GetBackup](Rule{Actions: MayMonitor})}),
 	// Stock clients ask for the topology as they connect.
 	describe((*Request).GetGetCluster, descriptor[*GetCluster]{role: RoleRead, rule: always[*GetCluster](Rule{Actions: AnyAction})}),
@@ -129,6 +131,13 @@ var adminDescriptors = []described{
 		rule: func(op *IndexVariable, _ *Request, _ *Caller) Rule { return Rule{Name: &op.ProcessId, SharesID: true} }}),
 	describe((*Request).GetSetJobLimit, descriptor[*JobLimit]{role: RoleAdmin,
 		rule: func(op *JobLimit, _ *Request, _ *Caller) Rule { return Rule{Name: &op.Type, SharesID: true} }}),
+	describe((*Request).GetSetClusterVariable, descriptor[*SetClusterVariable]{role: RoleAdmin,
+		rule: func(op *SetClusterVariable, _ *Request, _ *Caller) Rule {
+			if op.Global {
+				return Rule{}
+			}
+			return Rule{Name: &op.Name, SharesID: true}
+		}}),
 	describe((*Request).GetSaveTenant, descriptor[*SaveTenant]{role: RoleAdmin, rule: always[*SaveTenant](Rule{})}),
 	describe((*Request).GetChangeSettings, descriptor[*Settings]{role: RoleAdmin, rule: always[*Settings](Rule{})}),
 	describe((*Request).GetBeginBackup, descriptor[*BeginBackup]{role: RoleAdmin, rule: always[*BeginBackup](Rule{})}),

@@ -57,7 +57,7 @@ func (c *bareCopier) view(v *View) *View {
 }
 
 func (c *bareCopier) job(j *Job) *Job {
-	c.rare = c.rare || j.TaskChange != nil || j.OriginalDefinition != nil || j.OriginalElementId != ""
+	c.rare = c.rare || j.TaskChange != nil || j.OriginalDefinition != nil || j.OriginalElementId != "" || len(j.SecretInputs) > 0
 	return &Job{
 		Key: j.Key, Type: Bare(j.Type), InstanceKey: j.InstanceKey, Definition: c.definition(j.Definition), ElementId: Bare(j.ElementId),
 		ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: j.CustomHeaders, Worker: Bare(j.Worker), Retries: j.Retries,

@@ -112,6 +112,7 @@ func (it *Table) UserTask(key uint64) *api.UserTask {
 		task.BusinessId = i.BusinessID
 		task.RootInstanceKey = i.RootKey()
 		task.ProcessName = i.Model.Name
+		task.Suspended = task.EndedAt == 0 && i.Suspended()
 		task.JournalVersion = i.Version
 	}
 	return task

@@ -81,13 +81,13 @@ func (p *randomClients) perform(w *world) {
 	p.world = w
 	// Of the forms that the models may name, only this one exists.
 	p.tell(0, &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{{Name: "j.form", Content: []byte(`{"id": "j"}`)}}}}})
-	p.deploy("child", bpmntest.Random{Shape: p.rand.Uint64()})
+	p.deploy("child", bpmntest.Random{Shape: p.rand.Uint64(), Recent: true})
 	for n := range 4 {
 		shape := p.rand.Uint64()
 		id := fmt.Sprint("family", n)
 		p.callTrees = append(p.callTrees, []version{
 			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape, Calls: "child"}),
-			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape + 1, Calls: "child"}),
+			p.deploy(id, bpmntest.Random{Shape: shape, Trim: shape + 1, Calls: "child", Recent: true}),
 		})
 	}
 	p.persist(p.survey)
@@ -304,6 +304,9 @@ func (p *randomClients) waitsOnlyForCancelingListeners(key uint64) bool {
 	return len(instance.Waits) > 0 && !slices.ContainsFunc(instance.Waits, func(w *api.Wait) bool {
 		if w.ElementInstanceKey == 0 || !slices.Contains([]string{"USER_TASK", "JOB", "INCIDENT"}, w.Kind) {
 			return true
+		}
+		if strings.HasSuffix(w.ElementId, "#cancel") { // It is one of the process's cancel listeners.
+			return false
 		}
 		_, response := p.ask(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.ElementInstanceKey}}})
 		return response.GetUserTask().GetState() != api.UserTask_CANCELING

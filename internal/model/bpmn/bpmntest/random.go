@@ -19,13 +19,16 @@ type Random struct {
 	// Crowded adds what is rare otherwise: event subprocesses without flows, more ad-hoc subprocesses and
 	// parallel gateways, and more user tasks that have canceling listeners.
 	Crowded bool
+	// Recent adds what Camunda 8.9 and 8.10 have added, and changes nothing else about a seed's model.
+	Recent bool
 }
 
 // Sketch returns the model as text for [Sketch]. It may deadlock and have incidents.
 func (r Random) Sketch() string {
 	g := generator{Random: r, shape: dice{rand.New(rand.NewPCG(r.Shape, 0))}, trim: dice{rand.New(rand.NewPCG(r.Trim, 1))}}
 	g.extra = dice{rand.New(rand.NewPCG(r.Trim, 2))}
-	sketch := fmt.Sprintf("process: process%s\n", g.trim.listeners("start", "end")) + g.scope(g.shape, "n", "start", 0)
+	g.recent = dice{rand.New(rand.NewPCG(r.Trim, 3))}
+	sketch := fmt.Sprintf("process: process%s%s\n", g.trim.listeners("start", "end"), g.ifRecent(g.recent.listeners("cancel", "cancel"))) + g.scope(g.shape, "n", "start", 0)
 	for n := range g.extra.IntN(3) {
 		sketch += fmt.Sprintf("if%d: startEvent; when =%s%s\nif%[1]d -> n0\n", n, g.extra.condition(), g.extra.mappings("output"))
 	}
@@ -105,6 +108,15 @@ type generator struct {
 	shape, trim dice
 	// extra draws the conditional start events and the canceling listeners, so that they change nothing else about a seed's model.
 	extra dice
+	// recent draws what Recent adds.
+	recent dice
+}
+
+func (g *generator) ifRecent(properties string) string {
+	if g.Recent {
+		return properties
+	}
+	return ""
 }
 
 const maxDepth = 2
@@ -210,7 +222,7 @@ func (s *scope) element(i int) {
 	}
 	switch {
 	case n == 0 && s.Calls != "":
-		s.activity(i, "callActivity; call "+s.Calls)
+		s.activity(i, "callActivity; call "+s.Calls+s.ifRecent(s.recent.sometimes(2, " businessId "+s.recent.pick("parcel", "=b"))))
 	case n < 9:
 		s.activity(i, s.task())
 	case n == 20 && s.depth < maxDepth:
@@ -254,7 +266,16 @@ func (s *scope) activity(i int, kind string) {
 	if strings.HasPrefix(kind, "userTask") {
 		listeners += s.trim.listeners("creating", "assigning", "updating", "completing") + s.extra.listeners("canceling", "canceling")
 	}
-	s.add("%s: %s%s%s%s%s", id, kind, s.mappings("input", "output"), s.loop(), undo, listeners)
+	mappings := s.mappings("input", "output")
+	loop := s.loop()
+	if loop != "" {
+		listeners += s.ifRecent(s.recent.listeners("beforeAll", "beforeAll"))
+	}
+	mappings += s.ifRecent(s.recent.sometimes(6, "; input provided ="+s.recent.pick("camunda.processInstance.businessId", "camunda.vars.env.limit")))
+	if kind == "serviceTask; job j" {
+		mappings += s.ifRecent(s.recent.sometimes(12, "; input token =camunda.secrets.TOKEN"))
+	}
+	s.add("%s: %s%s%s%s%s", id, kind, mappings, loop, undo, listeners)
 	isAdHoc := strings.HasPrefix(kind, "adHoc")
 	if kind == "subProcess" {
 		s.nest(s.generator.scope(s.dice, id+"-", id+"-start", s.depth+1))

@@ -117,7 +117,7 @@ func (s *sketcher) element(declaration, inner string) string {
 		case "with":
 			extensions += tag("z:"+first, "", strings.Fields(second)...)
 		case "listen":
-			if first == "start" || first == "end" {
+			if slices.Contains([]string{"start", "end", "beforeAll", "cancel"}, first) && (first != "cancel" || properties[0] != "userTask") {
 				executionListeners += tag("z:executionListener", "", "eventType", first, "type", second)
 			} else {
 				taskListeners += tag("z:taskListener", "", "eventType", first, "type", second)
