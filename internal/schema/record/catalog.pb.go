@@ -94,9 +94,10 @@ type Change struct {
 	Suspended []uint64 `protobuf:"varint,170,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
 	Resumed   []uint64 `protobuf:"varint,171,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
 	// These are added to the held elements of each definition in suspended.
-	HoldBefore []string           `protobuf:"bytes,179,rep,name=hold_before,json=holdBefore,proto3" json:"hold_before,omitempty"`
-	Index      *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
-	JobLimit   *api.JobLimit      `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
+	HoldBefore      []string                `protobuf:"bytes,179,rep,name=hold_before,json=holdBefore,proto3" json:"hold_before,omitempty"`
+	Index           *api.IndexVariable      `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
+	JobLimit        *api.JobLimit           `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
+	ClusterVariable *api.SetClusterVariable `protobuf:"bytes,470,opt,name=cluster_variable,json=clusterVariable,proto3" json:"cluster_variable,omitempty"`
 	// The id of the store of documents; see gateway/documents/marker.go.
 	DocumentStore uint64 `protobuf:"fixed64,425,opt,name=document_store,json=documentStore,proto3" json:"document_store,omitempty"`
 	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
@@ -270,6 +271,13 @@ func (x *Change) GetIndex() *api.IndexVariable {
 func (x *Change) GetJobLimit() *api.JobLimit {
 	if x != nil {
 		return x.JobLimit
+	}
+	return nil
+}
+
+func (x *Change) GetClusterVariable() *api.SetClusterVariable {
+	if x != nil {
+		return x.ClusterVariable
 	}
 	return nil
 }
@@ -1107,7 +1115,9 @@ type Deployed struct {
 	// It calls a process or a decision, or shows a form, with the binding deployment.
 	BindsDeployment bool `protobuf:"varint,260,opt,name=binds_deployment,json=bindsDeployment,proto3" json:"binds_deployment,omitempty"`
 	// It is missing in the definitions of cluster versions up to 3.
-	Identities    *Identities `protobuf:"bytes,300,opt,name=identities,proto3" json:"identities,omitempty"`
+	Identities *Identities `protobuf:"bytes,300,opt,name=identities,proto3" json:"identities,omitempty"`
+	// It has a call that gives its child a business id.
+	NamesChildren bool `protobuf:"varint,470,opt,name=names_children,json=namesChildren,proto3" json:"names_children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1248,13 @@ func (x *Deployed) GetIdentities() *Identities {
 		return x.Identities
 	}
 	return nil
+}
+
+func (x *Deployed) GetNamesChildren() bool {
+	if x != nil {
+		return x.NamesChildren
+	}
+	return false
 }
 
 // Identities say how the inputs of a definition's inbound connectors are told from their repeats; see bpmn.Identity.
@@ -1522,12 +1539,13 @@ type CatalogCommand struct {
 	// With backup: the highest stamp of a backup that the sender has heard of. The new backup gets a higher one.
 	BackupAfter uint64 `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
 	// With backup: see Change.
-	BackupNonce uint64              `protobuf:"fixed64,182,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
-	Suspend     *api.SuspendProcess `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
-	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
-	JobLimit    *api.JobLimit       `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
-	ChooseStore *api.ChooseStore    `protobuf:"bytes,425,opt,name=choose_store,json=chooseStore,proto3" json:"choose_store,omitempty"`
-	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
+	BackupNonce     uint64                  `protobuf:"fixed64,182,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
+	Suspend         *api.SuspendProcess     `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
+	Index           *api.IndexVariable      `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
+	JobLimit        *api.JobLimit           `protobuf:"bytes,420,opt,name=job_limit,json=jobLimit,proto3" json:"job_limit,omitempty"`
+	ClusterVariable *api.SetClusterVariable `protobuf:"bytes,470,opt,name=cluster_variable,json=clusterVariable,proto3" json:"cluster_variable,omitempty"`
+	ChooseStore     *api.ChooseStore        `protobuf:"bytes,425,opt,name=choose_store,json=chooseStore,proto3" json:"choose_store,omitempty"`
+	Actor           string                  `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
 	Loaded      bool         `protobuf:"varint,183,opt,name=loaded,proto3" json:"loaded,omitempty"`
@@ -1678,6 +1696,13 @@ func (x *CatalogCommand) GetIndex() *api.IndexVariable {
 func (x *CatalogCommand) GetJobLimit() *api.JobLimit {
 	if x != nil {
 		return x.JobLimit
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetClusterVariable() *api.SetClusterVariable {
+	if x != nil {
+		return x.ClusterVariable
 	}
 	return nil
 }
@@ -2087,7 +2112,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\x9d\v\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xea\v\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -2103,7 +2128,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vhold_before\x18\xb3\x01 \x03(\tR\n" +
 	"holdBefore\x121\n" +
 	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
-	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12&\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12K\n" +
+	"\x10cluster_variable\x18\xd6\x03 \x01(\v2\x1f.millrace.v1.SetClusterVariableR\x0fclusterVariable\x12&\n" +
 	"\x0edocument_store\x18\xa9\x03 \x01(\x06R\rdocumentStore\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
@@ -2195,7 +2221,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xf0\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x98\x05\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -2216,7 +2242,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeployment\x12?\n" +
 	"\n" +
 	"identities\x18\xac\x02 \x01(\v2\x1e.millrace.record.v1.IdentitiesR\n" +
-	"identitiesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xcc\x01\n" +
+	"identities\x12&\n" +
+	"\x0enames_children\x18\xd6\x03 \x01(\bR\rnamesChildrenJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xcc\x01\n" +
 	"\n" +
 	"Identities\x120\n" +
 	"\x04list\x18\x01 \x03(\v2\x1c.millrace.record.v1.IdentityR\x04list\x12\x1e\n" +
@@ -2238,7 +2265,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tselection\x18\x03 \x01(\x06R\tselection\"\x99\v\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\xe6\v\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -2254,7 +2281,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
-	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12<\n" +
+	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12K\n" +
+	"\x10cluster_variable\x18\xd6\x03 \x01(\v2\x1f.millrace.v1.SetClusterVariableR\x0fclusterVariable\x12<\n" +
 	"\fchoose_store\x18\xa9\x03 \x01(\v2\x18.millrace.v1.ChooseStoreR\vchooseStore\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
 	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x12\x17\n" +
@@ -2311,41 +2339,42 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 var file_millrace_record_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
-	(Member_Arbiter)(0),        // 0: millrace.record.v1.Member.Arbiter
-	(*Change)(nil),             // 1: millrace.record.v1.Change
-	(*Survivor)(nil),           // 2: millrace.record.v1.Survivor
-	(*Catcher)(nil),            // 3: millrace.record.v1.Catcher
-	(*Restoration)(nil),        // 4: millrace.record.v1.Restoration
-	(*Member)(nil),             // 5: millrace.record.v1.Member
-	(*Placement)(nil),          // 6: millrace.record.v1.Placement
-	(*Move)(nil),               // 7: millrace.record.v1.Move
-	(*Source)(nil),             // 8: millrace.record.v1.Source
-	(*Deployed)(nil),           // 9: millrace.record.v1.Deployed
-	(*Identities)(nil),         // 10: millrace.record.v1.Identities
-	(*Destination)(nil),        // 11: millrace.record.v1.Destination
-	(*Requirement)(nil),        // 12: millrace.record.v1.Requirement
-	(*Identity)(nil),           // 13: millrace.record.v1.Identity
-	(*CatalogCommand)(nil),     // 14: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 15: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 16: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 17: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 18: millrace.record.v1.DeployAnswer
-	(*Answered)(nil),           // 19: millrace.record.v1.Answered
-	(*api.IndexVariable)(nil),  // 20: millrace.v1.IndexVariable
-	(*api.JobLimit)(nil),       // 21: millrace.v1.JobLimit
-	(*Loss)(nil),               // 22: millrace.record.v1.Loss
-	(*api.Tenant)(nil),         // 23: millrace.v1.Tenant
-	(*api.Settings)(nil),       // 24: millrace.v1.Settings
-	(*api.Requirements)(nil),   // 25: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 26: millrace.v1.Decision
-	(*api.Form)(nil),           // 27: millrace.v1.Form
-	(*api.Definition)(nil),     // 28: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 29: millrace.v1.SuspendProcess
-	(*api.ChooseStore)(nil),    // 30: millrace.v1.ChooseStore
-	(*api.Drain)(nil),          // 31: millrace.v1.Drain
-	(*api.SaveTenant)(nil),     // 32: millrace.v1.SaveTenant
-	(*SignOut)(nil),            // 33: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),     // 34: millrace.v1.Deployment
+	(Member_Arbiter)(0),            // 0: millrace.record.v1.Member.Arbiter
+	(*Change)(nil),                 // 1: millrace.record.v1.Change
+	(*Survivor)(nil),               // 2: millrace.record.v1.Survivor
+	(*Catcher)(nil),                // 3: millrace.record.v1.Catcher
+	(*Restoration)(nil),            // 4: millrace.record.v1.Restoration
+	(*Member)(nil),                 // 5: millrace.record.v1.Member
+	(*Placement)(nil),              // 6: millrace.record.v1.Placement
+	(*Move)(nil),                   // 7: millrace.record.v1.Move
+	(*Source)(nil),                 // 8: millrace.record.v1.Source
+	(*Deployed)(nil),               // 9: millrace.record.v1.Deployed
+	(*Identities)(nil),             // 10: millrace.record.v1.Identities
+	(*Destination)(nil),            // 11: millrace.record.v1.Destination
+	(*Requirement)(nil),            // 12: millrace.record.v1.Requirement
+	(*Identity)(nil),               // 13: millrace.record.v1.Identity
+	(*CatalogCommand)(nil),         // 14: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),            // 15: millrace.record.v1.Arrangement
+	(*TermStart)(nil),              // 16: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),            // 17: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),           // 18: millrace.record.v1.DeployAnswer
+	(*Answered)(nil),               // 19: millrace.record.v1.Answered
+	(*api.IndexVariable)(nil),      // 20: millrace.v1.IndexVariable
+	(*api.JobLimit)(nil),           // 21: millrace.v1.JobLimit
+	(*api.SetClusterVariable)(nil), // 22: millrace.v1.SetClusterVariable
+	(*Loss)(nil),                   // 23: millrace.record.v1.Loss
+	(*api.Tenant)(nil),             // 24: millrace.v1.Tenant
+	(*api.Settings)(nil),           // 25: millrace.v1.Settings
+	(*api.Requirements)(nil),       // 26: millrace.v1.Requirements
+	(*api.Decision)(nil),           // 27: millrace.v1.Decision
+	(*api.Form)(nil),               // 28: millrace.v1.Form
+	(*api.Definition)(nil),         // 29: millrace.v1.Definition
+	(*api.SuspendProcess)(nil),     // 30: millrace.v1.SuspendProcess
+	(*api.ChooseStore)(nil),        // 31: millrace.v1.ChooseStore
+	(*api.Drain)(nil),              // 32: millrace.v1.Drain
+	(*api.SaveTenant)(nil),         // 33: millrace.v1.SaveTenant
+	(*SignOut)(nil),                // 34: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),         // 35: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -2355,49 +2384,51 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	7,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
 	20, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
 	21, // 6: millrace.record.v1.Change.job_limit:type_name -> millrace.v1.JobLimit
-	4,  // 7: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	2,  // 8: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
-	22, // 9: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
-	3,  // 10: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
-	23, // 11: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
-	24, // 12: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
-	19, // 13: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
-	0,  // 14: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
-	6,  // 15: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	9,  // 16: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	25, // 17: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	26, // 18: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	27, // 19: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	28, // 20: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	10, // 21: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
-	13, // 22: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
-	11, // 23: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
-	12, // 24: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
-	5,  // 25: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	8,  // 26: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	10, // 27: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
-	29, // 28: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	20, // 29: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	21, // 30: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
-	30, // 31: millrace.record.v1.CatalogCommand.choose_store:type_name -> millrace.v1.ChooseStore
-	15, // 32: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	17, // 33: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	31, // 34: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	16, // 35: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	15, // 36: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	2,  // 37: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	22, // 38: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	32, // 39: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	33, // 40: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	24, // 41: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	1,  // 42: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	34, // 43: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	18, // 44: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	22, // 7: millrace.record.v1.Change.cluster_variable:type_name -> millrace.v1.SetClusterVariable
+	4,  // 8: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	2,  // 9: millrace.record.v1.Change.survivor:type_name -> millrace.record.v1.Survivor
+	23, // 10: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	3,  // 11: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
+	24, // 12: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
+	25, // 13: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
+	19, // 14: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
+	0,  // 15: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
+	6,  // 16: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	9,  // 17: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	26, // 18: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	27, // 19: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	28, // 20: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	29, // 21: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	10, // 22: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
+	13, // 23: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	11, // 24: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
+	12, // 25: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
+	5,  // 26: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	8,  // 27: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	10, // 28: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	30, // 29: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	20, // 30: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	21, // 31: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
+	22, // 32: millrace.record.v1.CatalogCommand.cluster_variable:type_name -> millrace.v1.SetClusterVariable
+	31, // 33: millrace.record.v1.CatalogCommand.choose_store:type_name -> millrace.v1.ChooseStore
+	15, // 34: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	17, // 35: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	32, // 36: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	16, // 37: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	15, // 38: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	2,  // 39: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	23, // 40: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	33, // 41: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	34, // 42: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	25, // 43: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	1,  // 44: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	35, // 45: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	18, // 46: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

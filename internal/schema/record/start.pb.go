@@ -123,9 +123,11 @@ type ProcessSettings struct {
 	Suspended []uint64         `protobuf:"varint,2,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
 	Indexes   []*VariableIndex `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	// Of the suspended definitions that have any, ascending by key.
-	Held          []*HeldElements `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Held []*HeldElements `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	// In order of owner and name.
+	ClusterVariables []*api.ClusterVariable `protobuf:"bytes,5,rep,name=cluster_variables,json=clusterVariables,proto3" json:"cluster_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProcessSettings) Reset() {
@@ -182,6 +184,13 @@ func (x *ProcessSettings) GetIndexes() []*VariableIndex {
 func (x *ProcessSettings) GetHeld() []*HeldElements {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *ProcessSettings) GetClusterVariables() []*api.ClusterVariable {
+	if x != nil {
+		return x.ClusterVariables
 	}
 	return nil
 }
@@ -928,12 +937,13 @@ const file_millrace_record_v1_start_proto_rawDesc = "" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12#\n" +
 	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\x12O\n" +
 	"\x10process_settings\x18\xaa\x01 \x01(\v2#.millrace.record.v1.ProcessSettingsR\x0fprocessSettings\x129\n" +
-	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\xbc\x01\n" +
+	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\x87\x02\n" +
 	"\x0fProcessSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x03(\x04R\tsuspended\x12;\n" +
 	"\aindexes\x18\x03 \x03(\v2!.millrace.record.v1.VariableIndexR\aindexes\x124\n" +
-	"\x04held\x18\x04 \x03(\v2 .millrace.record.v1.HeldElementsR\x04held\"O\n" +
+	"\x04held\x18\x04 \x03(\v2 .millrace.record.v1.HeldElementsR\x04held\x12I\n" +
+	"\x11cluster_variables\x18\x05 \x03(\v2\x1c.millrace.v1.ClusterVariableR\x10clusterVariables\"O\n" +
 	"\fHeldElements\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\x04R\n" +
@@ -1034,10 +1044,11 @@ var file_millrace_record_v1_start_proto_goTypes = []any{
 	(*ConditionalEvaluation)(nil), // 10: millrace.record.v1.ConditionalEvaluation
 	(*HoldingStart)(nil),          // 11: millrace.record.v1.HoldingStart
 	(*Settings)(nil),              // 12: millrace.record.v1.Settings
-	(*api.Definition)(nil),        // 13: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 14: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 15: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 16: millrace.v1.StartedInstance
+	(*api.ClusterVariable)(nil),   // 13: millrace.v1.ClusterVariable
+	(*api.Definition)(nil),        // 14: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 15: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 16: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 17: millrace.v1.StartedInstance
 }
 var file_millrace_record_v1_start_proto_depIdxs = []int32{
 	4,  // 0: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
@@ -1045,18 +1056,19 @@ var file_millrace_record_v1_start_proto_depIdxs = []int32{
 	12, // 2: millrace.record.v1.StartEvents.settings:type_name -> millrace.record.v1.Settings
 	3,  // 3: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
 	2,  // 4: millrace.record.v1.ProcessSettings.held:type_name -> millrace.record.v1.HeldElements
-	13, // 5: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	14, // 6: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	15, // 7: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	7,  // 8: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	9,  // 9: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	16, // 10: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	11, // 11: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 5: millrace.record.v1.ProcessSettings.cluster_variables:type_name -> millrace.v1.ClusterVariable
+	14, // 6: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	15, // 7: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	16, // 8: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	7,  // 9: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	9,  // 10: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	17, // 11: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	11, // 12: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_start_proto_init() }
