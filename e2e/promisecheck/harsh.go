@@ -104,8 +104,8 @@ func (m *nemesis) twoBad(t []*node) (string, func()) {
 	}
 }
 
-// fenced keeps one replica away, and stops a second as planned, which leaves a fence. Then the others reboot, lose a disk or go away
-// while it returns, in a random order. At most one disk is bad, and it is put back if the shard waits for it.
+// fenced keeps one replica away. Then the others reboot, lose a disk or go away while it returns, in a random order.
+// Both stop as planned, since a fence lasts only until its node runs again. At most one disk is bad, and it is put back if the shard waits for it.
 func (m *nemesis) fenced(t []*node) (string, func()) {
 	m.r.Shuffle(3, func(a, b int) { t[a], t[b] = t[b], t[a] })
 	if t = claim(t...); len(t) < 3 {
@@ -128,12 +128,15 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 	if !early {
 		m.photograph(b)
 	}
-	m.stop(b, syscall.SIGTERM)
-	m.start(b, "restart")
 	heal := func(string) {}
 	steps := []func() string{
 		func() string { back(); return "it returns" },
-		func() string { m.powerOff(c); m.start(c, "reboot"); return fmt.Sprintf("n%d reboots", c.i) },
+		func() string {
+			m.stop(c, syscall.SIGTERM)
+			m.powerOff(c)
+			m.start(c, "reboot")
+			return fmt.Sprintf("n%d reboots", c.i)
+		},
 		func() string {
 			heal = m.cut(ways([]*node{t[2*m.r.IntN(2)]}, m.nodes, true))
 			return "one of the sound two is cut off"
@@ -141,6 +144,7 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 		func() string {
 			defer m.start(b, "baddisk")
 			kind := m.one("stale", "stale", "wipe", "badlog")
+			m.stop(b, syscall.SIGTERM)
 			what := m.halt(b, kind)
 			must(shell("cp", "-a", b.data(), b.dir+"/true"))
 			return m.damage(b, kind, what)
