@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/documents"
 	"github.com/millrace-io/millrace/internal/shard/state"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // upload takes one step. As on a node, the fingerprint is the same for all steps and objects.
@@ -234,4 +235,20 @@ func TestAnErasureMissesNoDocumentAfterARollback(t *testing.T) {
 			require.GreaterOrEqual(t, len(c.collect())+len(c.collect()), len(all)-1)
 		})
 	}
+}
+
+func TestAnErasureJustAfterALossWaitsForItsDocument(t *testing.T) {
+	c := newLosingCluster(t, "start -> end")
+	key := c.must("r", "k1", start("p", "", nil))
+	d := &api.Document{Id: "scan", Object: "1", InstanceKey: key}
+	for c.owner(keys.SlotOf(testSalt, d.Id)) != c.shards[1] {
+		d.Id += "s"
+	}
+	c.lose(1, func() { c.mustUpload("up", d, reserve, attach, commitDocument) })
+	isEarly := c.acknowledged("erase", erase(key)) && c.document(d.Id) != nil
+	c.repair()
+	require.Nil(t, c.document(d.Id), knownissue.Worse)
+	knownissue.Expect(t, "erasure-passes-lost-attachment", "the document outlives", func(t testing.TB) {
+		require.False(t, isEarly, "the document outlives the acknowledgement")
+	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A cluster has the rows of one document, which it forgets at once when told to discard it.
@@ -65,7 +66,7 @@ func upload(t *testing.T, s *Service) api.Code {
 	return s.Put(t.Context(), Upload{Document: &api.Document{Id: "invoice"}, File: file}).Code
 }
 
-func read(t *testing.T, s *Service, d *api.Document) api.Code {
+func read(t testing.TB, s *Service, d *api.Document) api.Code {
 	content, refusal := s.Open(t.Context(), d)
 	if refusal != nil {
 		return refusal.Code
@@ -106,4 +107,17 @@ func TestARestoredClusterRemovesNothingUntilItIsGivenTheStore(t *testing.T) {
 	require.Zero(t, node.Collect(t.Context(), 1))
 	require.Equal(t, api.Code_INVALID_STATE, read(t, live.node(t, dir), live.document))
 	require.Equal(t, api.Code_OK, read(t, node, restored.document))
+}
+
+func TestANodeWithACopyOfTheStoreAcknowledgesNothingThatOthersLack(t *testing.T) {
+	c := &cluster{name: "live"}
+	dir := t.TempDir()
+	right := c.node(t, dir)
+	require.Equal(t, api.Code_OK, upload(t, right))
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	code := upload(t, c.node(t, copied))
+	knownissue.Expect(t, "copied-store-passes", "only the copy has", func(t testing.TB) {
+		require.True(t, code != api.Code_OK || read(t, right, c.document) == api.Code_OK, "only the copy has an acknowledged upload")
+	})
 }

@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	stored "github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -330,4 +333,33 @@ func TestAnArbiterAttestsNoOlderOrEmptyDisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+// B restarts and takes its floor from entries that only C has. C then dies before it has passed them on, and A returns.
+func TestThreeOfFourGoOnAfterAReplicaHasTakenItsFloorFromTheFourth(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	runScript(t, planOfThreeAndAnArbiter(1), func(w *world) {
+		a := w.nodes[0]
+		b := w.nodes[1]
+		c := w.nodes[2]
+		starts := w.startWaiters()
+		restartB := w.stop(record.Kill, b)
+		w.sleep(3 * time.Second)
+		restartA := w.stop(record.Kill, a)
+		for range 24 {
+			w.meanwhile(0, func() { w.call(c, w.waiter()) })
+		}
+		w.sleep(2 * time.Second)
+		restartB()
+		w.sleep(700 * time.Millisecond)
+		restartC := w.stop(record.Kill, c)
+		restartA()
+		ready = w.eventually(time.Minute, func() bool { return a.ready() && b.ready() })
+		restartC()
+		w.mustServe(starts, w.nodes...)
+	})
+	knownissue.Expect(t, "floor-outlives-replica", "the shards wait", func(t testing.TB) {
+		require.True(t, ready, "the shards wait, although two replicas and their arbiter are up")
+	})
 }

@@ -119,3 +119,51 @@ func TestWipedSeedsOnLoopbackWithoutTheirNotesLookNew(t *testing.T) {
 	require.Empty(t, w.failures)
 	knownissue.Limit(t, "loopback-seeds-found-again", "a second cluster serves", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
 }
+
+// While C is down, B commits writes with A on a spare machine. It then moves back, A goes down and C returns.
+func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
+	t.Parallel()
+	denials := func(arbiterMovesToo bool) (denied int) {
+		w := simulate(t, planOfThreeAndAnArbiter(1), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			a := w.nodes[0]
+			b := w.nodes[1]
+			x := w.nodes[3]
+			moveToSpare := func(n *node) (moveBack func()) {
+				restart := w.stop(record.Kill, n)
+				former := n.disk.clone()
+				n.disk.replace(markDir, nil)
+				restart()
+				w.must(w.eventually(10*time.Second, n.ready), "%s waits on the spare machine", n)
+				return func() { n.disk = former }
+			}
+			w.startWaiters()
+			moveArbiterBack := func() {}
+			if arbiterMovesToo {
+				moveArbiterBack = moveToSpare(x)
+			}
+			restartC := w.stop(record.Kill, w.nodes[2])
+			moveBBack := moveToSpare(b)
+			starts := w.startWaiters()
+
+			w.stop(record.Kill, a)
+			restart := w.stopAll(record.Kill, b, x)
+			moveArbiterBack()
+			moveBBack()
+			restart()
+			restartC()
+			w.sleep(10 * time.Second)
+			all(w, starts, func(c *record.Call) {
+				if read, _ := w.readJournal(b, c.Key, 1); read.Conclusive() && !read.OK() {
+					denied++
+				}
+			})
+		})
+		require.Empty(t, w.failures)
+		return denied
+	}
+	require.Zero(t, denials(false), "the arbiter knows of B's later incarnation")
+	denied := denials(true)
+	knownissue.Expect(t, "arbiter-on-former-machine", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
+}
