@@ -1267,9 +1267,10 @@ type Probe struct {
 	FloorIndex     uint64 `protobuf:"varint,17,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	Waives         bool   `protobuf:"varint,18,opt,name=waives,proto3" json:"waives,omitempty"`
 	// These are values of recovery.Incarnation. A question has only the first, which is its sender's.
-	Incarnation      uint64 `protobuf:"varint,19,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	YourIncarnation  uint64 `protobuf:"varint,20,opt,name=your_incarnation,json=yourIncarnation,proto3" json:"your_incarnation,omitempty"`
-	ThirdIncarnation uint64 `protobuf:"varint,21,opt,name=third_incarnation,json=thirdIncarnation,proto3" json:"third_incarnation,omitempty"`
+	Incarnation        uint64 `protobuf:"varint,19,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	YourIncarnation    uint64 `protobuf:"varint,20,opt,name=your_incarnation,json=yourIncarnation,proto3" json:"your_incarnation,omitempty"`
+	ThirdIncarnation   uint64 `protobuf:"varint,21,opt,name=third_incarnation,json=thirdIncarnation,proto3" json:"third_incarnation,omitempty"`
+	ArbiterIncarnation uint64 `protobuf:"varint,25,opt,name=arbiter_incarnation,json=arbiterIncarnation,proto3" json:"arbiter_incarnation,omitempty"`
 	// The third replica is to pass the probe on to this node, or has done so for that one.
 	PassTo        uint64 `protobuf:"varint,23,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
 	PassedFor     uint64 `protobuf:"varint,24,opt,name=passed_for,json=passedFor,proto3" json:"passed_for,omitempty"`
@@ -1457,6 +1458,13 @@ func (x *Probe) GetYourIncarnation() uint64 {
 func (x *Probe) GetThirdIncarnation() uint64 {
 	if x != nil {
 		return x.ThirdIncarnation
+	}
+	return 0
+}
+
+func (x *Probe) GetArbiterIncarnation() uint64 {
+	if x != nil {
+		return x.ArbiterIncarnation
 	}
 	return 0
 }
@@ -3211,7 +3219,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xc8\x06\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf9\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -3239,7 +3247,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06waives\x18\x12 \x01(\bR\x06waives\x12 \n" +
 	"\vincarnation\x18\x13 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10your_incarnation\x18\x14 \x01(\x04R\x0fyourIncarnation\x12+\n" +
-	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\x12\x17\n" +
+	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\x12/\n" +
+	"\x13arbiter_incarnation\x18\x19 \x01(\x04R\x12arbiterIncarnation\x12\x17\n" +
 	"\apass_to\x18\x17 \x01(\x04R\x06passTo\x12\x1d\n" +
 	"\n" +
 	"passed_for\x18\x18 \x01(\x04R\tpassedFor\"Z\n" +

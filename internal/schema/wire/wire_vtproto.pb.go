@@ -958,6 +958,13 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArbiterIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArbiterIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.PassedFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedFor))
 		i--
@@ -2894,6 +2901,9 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.PassedFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedFor))
+	}
+	if m.ArbiterIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArbiterIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6369,6 +6379,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedFor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArbiterIncarnation", wireType)
+			}
+			m.ArbiterIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArbiterIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
