@@ -17,11 +17,19 @@ import "slices"
 //     leader names the incarnations that its sender knows.
 //  3. An arbiter never trusts its disk. After each start it takes the testimony of two witnesses before it accepts a note.
 //     So there is no protocol to found, move or delete its record.
+//  4. Those witnesses first store a new incarnation of the arbiter, in two rounds as for a replica (incarnation.go), and pass it on in
+//     their answers to probes. An arbiter that hears of a later one than its own is on a disk that it had left, and has lost its record.
 //
 // As among replicas, parties that have only restarted may rely on each other, so that a group returns from a loss of power.
 
-// Incarnations has one for each replica of a group, in the order of their ids.
-type Incarnations [maxPeers + 1]Incarnation
+// Incarnations has one for each replica of a group, in the order of their ids, and then the arbiter's.
+type Incarnations [ArbitersRank + 1]Incarnation
+
+// ArbitersRank is the arbiter's place in Incarnations.
+const ArbitersRank = maxPeers + 1
+
+// claimRounds is how often an arbiter raises its incarnation after each start.
+const claimRounds = 2
 
 // A Note is what a party knows of its group. An arbiter's only ever grows.
 type Note struct {
@@ -57,7 +65,9 @@ type Arbiter struct {
 	intact bool
 	// verified says that the note has all that this arbiter has ever accepted.
 	verified bool
-	// floors has the lowest that each replica has reported as a witness since the arbiter started, if it has testified.
+	// round is how often it has raised its incarnation since it started.
+	round int
+	// floors has the lowest that each replica has reported as a witness in this round, if it has testified.
 	floors    [maxPeers + 1]Position
 	testified [maxPeers + 1]bool
 }
@@ -73,9 +83,17 @@ func (a *Arbiter) Intact() bool { return a.intact }
 
 // Abstains reports whether no replica relies on the arbiter's answers, because it has lost its record and has too few witnesses.
 // The caller then stores nothing, so that a disk which is put back is not taken for an older copy.
-func (a *Arbiter) Abstains() bool {
-	_, known := a.floor()
-	return !known && !a.intact
+func (a *Arbiter) Abstains() bool { return a.round == 0 && !a.intact }
+
+// Incarnation returns the arbiter's own, which its polls must name once it is stored.
+func (a *Arbiter) Incarnation() Incarnation { return a.note.Incarnations[ArbitersRank] }
+
+// hearOf takes the incarnations that a replica knows.
+func (a *Arbiter) hearOf(all Incarnations) {
+	if all[ArbitersRank] > a.Incarnation() {
+		*a = Arbiter{note: a.note}
+	}
+	a.note.Incarnations.merge(all)
 }
 
 // Verified reports whether the arbiter has ceased to need the replicas' testimony.
@@ -85,7 +103,8 @@ func (a *Arbiter) Verified() bool { return a.verified }
 //
 // A floor may end in entries that are never committed. So it is not stored, and later answers may lower it.
 func (a *Arbiter) OnTestimony(rank int, t Testimony) {
-	if !t.Witness || a.verified {
+	a.hearOf(t.Note.Incarnations)
+	if !t.Witness || a.verified || t.Note.Incarnations[ArbitersRank] != a.Incarnation() {
 		return
 	}
 	a.note.merge(t.Note)
@@ -93,16 +112,26 @@ func (a *Arbiter) OnTestimony(rank int, t Testimony) {
 		a.testified[rank] = true
 		a.floors[rank] = t.Floor
 	}
-	if floor, known := a.floor(); known && floor == a.note.Committed {
+	switch floor, known := a.witnessed(); {
+	case !known:
+	case a.round < claimRounds:
+		*a = Arbiter{note: a.note, intact: a.intact, round: a.round + 1}
+		a.note.Incarnations[ArbitersRank]++
+	case floor == a.note.Committed:
 		*a = Arbiter{note: a.note, intact: true, verified: true}
 	}
 }
 
-// floor returns how far a log must reach to hold all that the arbiter has accepted. The longer of any two witnesses' logs does.
+// floor returns how far a log must reach to hold all that the arbiter has accepted.
 func (a *Arbiter) floor() (floor Position, known bool) {
-	if a.verified {
-		return a.note.Committed, true
+	if a.round < claimRounds {
+		return a.note.Committed, a.verified
 	}
+	return a.witnessed()
+}
+
+// witnessed returns the floor by this round's testimony. The longer of any two witnesses' logs reaches it.
+func (a *Arbiter) witnessed() (floor Position, known bool) {
 	for i, first := range a.floors {
 		for j, second := range a.floors[:i] {
 			if both := later(first, second); a.testified[i] && a.testified[j] && (!known || both.Before(floor)) {
@@ -117,7 +146,7 @@ func (a *Arbiter) floor() (floor Position, known bool) {
 // Accept takes a note of what two replicas have stored, and reports whether that now counts. It does not if the arbiter
 // knows of a later incarnation than the sender did, because one of the two may have forgotten its part.
 func (a *Arbiter) Accept(n Note) bool {
-	a.note.Incarnations.merge(n.Incarnations)
+	a.hearOf(n.Incarnations)
 	if _, known := a.floor(); !known || a.note.Incarnations != n.Incarnations {
 		return false
 	}
@@ -127,7 +156,7 @@ func (a *Arbiter) Accept(n Note) bool {
 
 // Testify takes the incarnations that a replica knows, and returns what the arbiter knows.
 func (a *Arbiter) Testify(incarnations Incarnations) Testimony {
-	a.note.Incarnations.merge(incarnations)
+	a.hearOf(incarnations)
 	floor, known := a.floor()
 	return Testimony{Note: a.note, Floor: floor, Witness: known, Intact: a.intact}
 }

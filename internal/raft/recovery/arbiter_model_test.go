@@ -11,6 +11,9 @@ import (
 
 const fourth = replicas
 
+// machines is how many a party may run on. Their marks count from one.
+const machines = 3
+
 // A mistake is a rule that a test breaks, to show that the model finds the loss.
 type mistake string
 
@@ -23,6 +26,8 @@ const (
 	lostTrustsRestarted      mistake = "a lost disk believes an arbiter that has only restarted"
 	incarnationIsKept        mistake = "a replica recovers under its former incarnation"
 	arbiterBelievesRestarted mistake = "the arbiter believes a replica that has only restarted"
+	arbitersClaimIsForgotten mistake = "a replica does not keep the arbiter's incarnation"
+	reportsOmitArbiter       mistake = "a report does not name the arbiter's incarnation"
 )
 
 // A partyDisk is all that a party stores. The arbiter uses only note and intact.
@@ -46,6 +51,8 @@ type party struct {
 	// older says that it is on a copy that nothing has exposed, and lost that it is on another bad disk, until it is verified.
 	older, lost bool
 	copies      []partyDisk
+	// left has the disks of the machines that it has left, by their marks.
+	left [1 + machines]partyDisk
 
 	standing, leading bool
 	tally             Tally
@@ -125,6 +132,9 @@ func (q *quartet) save(i int) {
 	} else {
 		p.machine.Advance(p.describeLog())
 		p.durable = p.machine.Durable()
+		if q.mistake == arbitersClaimIsForgotten {
+			p.durable.Arbiter = 0
+		}
 		if term := p.machine.TakeTerm(); term != 0 {
 			p.enter(term)
 			p.votedFor = nodeID(i)
@@ -194,6 +204,9 @@ func (q *quartet) probe(i int, probe Probe) {
 	q.send(i, j, "probe", func() {
 		peer := &q.parties[j]
 		report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), absent(false))
+		if q.mistake == reportsOmitArbiter {
+			report.Arbiter = 0
+		}
 		q.send(j, i, fmt.Sprint("report ", report.Log), func() {
 			if asker.machine.MayRun() && asker.machine.Superseded(report) {
 				q.supersede(i, report.Yours)
@@ -218,12 +231,14 @@ func (q *quartet) takeTestimony(i int, question Question, testimony Testimony) {
 
 func (q *quartet) poll() {
 	run := q.parties[fourth].run
+	claim := q.arbiter.Incarnation()
 	for j := range replicas {
 		if q.arbiter.Verified() {
 			return
 		}
 		q.send(fourth, j, "poll", func() {
 			p := &q.parties[j]
+			p.machine.HearOfArbiter(claim)
 			testimony := p.machine.Testify(p.describeLog())
 			testimony.Witness = testimony.Witness || q.mistake == arbiterBelievesRestarted && p.durable.Disk == Founded
 			q.send(j, fourth, fmt.Sprint("testimony ", testimony), func() {

@@ -172,6 +172,73 @@ func (q *quartet) replaceDisk(i int, disk partyDisk) {
 	q.start(i)
 }
 
+// moveTo restarts a party on the machine with some mark, whose disk is empty or as the party left it.
+func (q *quartet) moveTo(i int, mark uint32) {
+	p := &q.parties[i]
+	q.trace = append(q.trace, fmt.Sprint(i, " moves to machine ", mark, ": ", p.left[mark]))
+	p.left[p.mark] = p.partyDisk
+	p.mark = mark
+	q.replaceDisk(i, p.left[mark])
+}
+
+// wander has the parties move to spare machines and back to any that they have left, while one at a time is away.
+func wander(seed uint64, planted mistake) *quartet {
+	q := newQuartet(seed, planted)
+	q.talk(0, 1, 2, fourth)
+	r := q.random
+	for step := 0; step < 12 && q.err == nil; step++ {
+		order := r.Perm(replicas + 1)
+		if r.IntN(3) > 0 {
+			q.moveTo(order[0], 1+r.Uint32N(machines))
+		} else {
+			for _, i := range order[:r.IntN(len(order))] {
+				q.moveTo(i, 1)
+			}
+		}
+		if r.IntN(4) > 0 {
+			q.heal(order[1+r.IntN(replicas)])
+			continue
+		}
+		for range r.IntN(30) { // A recovery that may be cut short.
+			pair := r.Perm(replicas + 1)
+			q.recover(pair[0])
+			q.passSome(pair[0], pair[1])
+			q.passSome(pair[1], pair[0])
+		}
+	}
+	return q
+}
+
+func TestAnyPartiesMayReturnToFormerMachines(t *testing.T) {
+	seeds := short.Seeds(500)
+	if *deep {
+		seeds = 100_000
+	}
+	commits := 0
+	for seed := range seeds {
+		q := wander(seed, "")
+		commits += q.commits
+		require.NoError(t, q.err, "seed %d: %v", seed, q)
+	}
+	require.NotZero(t, commits)
+	t.Logf("%d runs had %d commits", seeds, commits)
+}
+
+// A takes B's testimony on a spare machine, but B has moved too before it stores A's claim. The arbiter hears of neither.
+func TestOnlyTheDiskThatTestifiedConfirmsAClaim(t *testing.T) {
+	const a, b, c, x = 0, 1, 2, fourth
+	q := newQuartet(0, "")
+	q.talk(a, b, c, x)
+	q.moveTo(a, 2)
+	q.talk(a, b)
+	q.moveTo(b, 2)
+	q.heal(x)
+	q.moveTo(a, 1)
+	q.moveTo(b, 1)
+	require.True(t, q.heal(c))
+	require.NoError(t, q.err)
+}
+
 // In each script A leads at first, and is dead at the end. It must lose an entry with the mistake, and none without.
 func TestTheModelCatchesABrokenRuleOfTheArbiter(t *testing.T) {
 	const a, b, c, x = 0, 1, 2, fourth
@@ -208,6 +275,28 @@ func TestTheModelCatchesABrokenRuleOfTheArbiter(t *testing.T) {
 		incarnationIsKept:    lateNote,
 		arbiterTrustsDisk:    olderArbiterBesideWipe,
 		lostTrustsRestarted:  olderArbiterBesideWipe,
+		arbitersClaimIsForgotten: func(q *quartet) {
+			q.moveTo(x, 2)
+			q.talk(a, b, x)
+			q.moveTo(b, 2)
+			require.True(t, q.heal(c))
+			q.moveTo(x, 1)
+			q.moveTo(b, 1)
+		},
+		reportsOmitArbiter: func(q *quartet) {
+			q.moveTo(x, 2)
+			q.talk(a, c, x)
+			q.moveTo(b, 2)
+			require.True(t, q.heal(c))
+			q.moveTo(x, 1)
+			q.moveTo(b, 1)
+			q.talk(b, c) // B then consults X before C has answered a poll.
+			q.talk(b, x)
+			q.talk(b, c)
+			q.talk(b, x)
+			q.talk(b, c)
+			q.talk(b, x)
+		},
 		leadsOnOneVote: func(q *quartet) {
 			forgets(q, b, func() {
 				q.campaign(a)

@@ -24,15 +24,22 @@ type Question struct {
 // Incarnations returns the latest that the replica knows.
 func (m *Machine) Incarnations() (all Incarnations) {
 	all[m.rank(m.self)] = m.durable.Own
+	all[ArbitersRank] = m.durable.Arbiter
 	for i, p := range m.allPeers() {
 		all[m.rank(p.id)] = m.durable.Peers[i]
 	}
 	return all
 }
 
-// HearOf notes the incarnations of its peers that the arbiter knows. It returns the arbiter's of this replica, and reports whether
+// HearOfArbiter notes an incarnation of the arbiter, such as the one that a poll names.
+func (m *Machine) HearOfArbiter(latest Incarnation) {
+	m.durable.Arbiter = max(m.durable.Arbiter, latest)
+}
+
+// HearOf notes the incarnations of the other parties that the arbiter knows. It returns the arbiter's of this replica, and reports whether
 // that supersedes the replica's own. If it is running, the caller must then call OnSuperseded.
 func (m *Machine) HearOf(all Incarnations) (latest Incarnation, superseded bool) {
+	m.HearOfArbiter(all[ArbitersRank])
 	for _, p := range m.allPeers() {
 		m.Admits(p.id, all[m.rank(p.id)])
 	}

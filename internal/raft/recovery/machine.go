@@ -254,7 +254,7 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, absent Absent) Repo
 	report := Report{
 		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk,
 		Witness: m.isWitness(), Floor: later(m.Floor(), m.formerFloor),
-		Own: m.durable.Own, Yours: m.durable.Peers[at], Third: m.durable.Peers[1-at],
+		Own: m.durable.Own, Yours: m.durable.Peers[at], Third: m.durable.Peers[1-at], Arbiter: m.durable.Arbiter,
 	}
 	report.Log.Committed = later(log.Committed, m.committed)
 	switch {
@@ -287,6 +287,7 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 		m.OnSuperseded(m.nonce, report.Yours)
 	}
 	p := m.peer(from)
+	m.HearOfArbiter(report.Arbiter)
 	if m.peerCount == maxPeers {
 		m.Admits(m.third(from).id, report.Third)
 	}
@@ -332,6 +333,11 @@ func (m *Machine) record(p *peer, report Report, log Log) {
 	m.recordFence(p, report)
 
 	testimony, valid := m.testimonyIn(p, report)
+	if !valid && report.Disk != Founded && m.durable.Arbiter != 0 && !m.MayRun() && !m.proven {
+		// The disk that testified must store the claim too. Otherwise it may return, and go on with this replica's former one and the arbiter.
+		p.testified = false
+		p.testimony = Position{}
+	}
 	valid = valid && report.Yours >= m.consultation.claim
 	unproven := !report.Witness && !m.proven && !m.lossAccepted && !p.waived
 	if valid && !(unproven && m.discredits(testimony, log)) && (!p.testified || testimony.Before(p.testimony)) {

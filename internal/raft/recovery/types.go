@@ -66,16 +66,22 @@ type Durable struct {
 	Own Incarnation
 	// Peers has the latest incarnation that it knows of each peer, in the order of Config.Peers.
 	Peers [maxPeers]Incarnation
+	// Arbiter is the latest that it knows of the group's arbiter. That is a mere count, which fits in half a word.
+	Arbiter Incarnation
 }
+
+// The first word has the disk's state in its lowest byte, then a node's id in three bytes, and then the arbiter's incarnation.
+const fencedShift, arbiterShift = 8, 32
 
 // Encode packs the state into words. Those of a blank disk are zero.
 func (d Durable) Encode() [4]uint64 {
-	return [...]uint64{d.Fenced<<8 | uint64(d.Disk), uint64(d.Own), uint64(d.Peers[0]), uint64(d.Peers[1])}
+	first := uint64(d.Arbiter)<<arbiterShift | d.Fenced<<fencedShift | uint64(d.Disk)
+	return [...]uint64{first, uint64(d.Own), uint64(d.Peers[0]), uint64(d.Peers[1])}
 }
 
 // Decode reverses Encode.
 func Decode(words [4]uint64) Durable {
-	d := Durable{Disk: Disk(words[0]), Fenced: words[0] >> 8, Own: Incarnation(words[1])}
+	d := Durable{Disk: Disk(words[0]), Fenced: uint64(uint32(words[0]) >> fencedShift), Arbiter: Incarnation(words[0] >> arbiterShift), Own: Incarnation(words[1])}
 	d.Peers = [...]Incarnation{Incarnation(words[2]), Incarnation(words[3])}
 	if d.Disk > Lost {
 		panic(fmt.Sprintf("recovery: the stored state %#x names no known state of a disk", words))
@@ -151,8 +157,8 @@ type Report struct {
 	Witness bool
 	Floor   Position
 	// Own is the sender's incarnation. Yours and Third are the latest that it knows of the receiver
-	// and of the third replica.
-	Own, Yours, Third Incarnation
+	// and of the third replica, and Arbiter of the group's arbiter.
+	Own, Yours, Third, Arbiter Incarnation
 	// Waives says that an operator has had the sender accept a loss while the receiver was waiting too.
 	Waives bool
 	// Fences says that the sender promises not to form a quorum with the third replica.

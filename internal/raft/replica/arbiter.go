@@ -42,19 +42,29 @@ func (h *Host) receiveArbitration(from uint64, m *wire.Arbitration) {
 	}
 }
 
+// poll waits for the log, so that no replica knows of a later incarnation than this disk does.
 func (a *arbiter) poll() {
-	for _, id := range a.Replicas {
-		if !a.machine.Verified() {
-			a.host.sendArbitration(id, &wire.Arbitration{Group: a.ID, Nonce: a.nonce, Purpose: wire.Arbitration_POLL})
-		}
+	if a.machine.Verified() {
+		return
 	}
+	var claim recovery.Note
+	claim.Incarnations[recovery.ArbitersRank] = a.machine.Incarnation()
+	a.host.afterSync(func() {
+		for _, id := range a.Replicas {
+			a.host.sendArbitration(id, &wire.Arbitration{Group: a.ID, Nonce: a.nonce, Purpose: wire.Arbitration_POLL, Note: encodeNote(claim)})
+		}
+	})
 }
 
 func (a *arbiter) receive(from uint64, m *wire.Arbitration) {
 	if m.Purpose == wire.Arbitration_POLL {
 		if m.Nonce == a.nonce {
+			before := a.machine.Incarnation()
 			a.machine.OnTestimony(recovery.Rank(a.Replicas, from), decodeTestimony(m.Answer))
 			a.save()
+			if a.machine.Incarnation() != before {
+				a.poll()
+			}
 		}
 		return
 	}
@@ -69,7 +79,7 @@ func (a *arbiter) receive(from uint64, m *wire.Arbitration) {
 func (r *Replica) receiveFromArbiter(m *wire.Arbitration) {
 	switch {
 	case m.Purpose == wire.Arbitration_POLL:
-		r.answerPoll(m.Nonce)
+		r.answerPoll(m.Nonce, decodeNote(m.Note).Incarnations[recovery.ArbitersRank])
 	case !m.Accepted:
 		r.takeArbitersTestimony(m)
 	case r.node != nil:
@@ -78,12 +88,17 @@ func (r *Replica) receiveFromArbiter(m *wire.Arbitration) {
 }
 
 // answerPoll waits for the log, as answerProbe does.
-func (r *Replica) answerPoll(nonce uint64) {
+func (r *Replica) answerPoll(nonce uint64, claim recovery.Incarnation) {
 	if r.node != nil {
 		r.node.drain()
 	}
+	r.recovery.HearOfArbiter(claim)
+	r.saveRecovery()
+	stored := r.recovery.Durable().Arbiter
 	r.afterDurable(func() {
-		testimony := encodeTestimony(r.recovery.Testify(r.recoveryLog()))
+		answer := r.recovery.Testify(r.recoveryLog())
+		answer.Note.Incarnations[recovery.ArbitersRank] = stored // A later one may not be durable yet.
+		testimony := encodeTestimony(answer)
 		r.host.sendArbitration(r.Arbiter, &wire.Arbitration{Group: r.ID, Nonce: nonce, Purpose: wire.Arbitration_POLL, Answer: testimony})
 	})
 }
@@ -450,7 +465,7 @@ func (h *Host) openArbiter(group ArbitratedGroup) *arbiter {
 	term, _ := a.log.Term(index)
 	a.staged = recovery.Note{
 		Term: a.log.HardState().GetTerm(), Committed: recovery.Position{Index: index, Term: term},
-		Incarnations: recovery.Incarnations{stored.Own, stored.Peers[0], stored.Peers[1]},
+		Incarnations: recovery.Incarnations{stored.Own, stored.Peers[0], stored.Peers[1], stored.Arbiter},
 	}
 	a.machine = recovery.NewArbiter(a.staged, stored.Disk == recovery.Founded)
 	return a
@@ -475,7 +490,7 @@ func (a *arbiter) save() {
 		a.log.Reset(note.Committed.Index, note.Committed.Term)
 	}
 	a.log.SetHardState(note.Term, 0, note.Committed.Index)
-	stored := recovery.Durable{Disk: recovery.Lost, Own: note.Incarnations[0], Peers: [2]recovery.Incarnation(note.Incarnations[1:])}
+	stored := recovery.Durable{Disk: recovery.Lost, Own: note.Incarnations[0], Peers: [2]recovery.Incarnation(note.Incarnations[1:]), Arbiter: a.machine.Incarnation()}
 	if a.machine.Intact() {
 		stored.Disk = recovery.Founded
 	}

@@ -94,7 +94,7 @@ func (r *Replica) saveRecovery() {
 		r.logger.Warn("changing the replica that is fenced off for its absence", "from", before.Fenced, "to", after.Fenced)
 	}
 	r.log.SetRecovery(after.Encode())
-	if r.node != nil && before.Peers != after.Peers || after.Fenced != 0 && before.Fenced != after.Fenced {
+	if r.node != nil && (before.Peers != after.Peers || before.Arbiter != after.Arbiter) || after.Fenced != 0 && before.Fenced != after.Fenced {
 		r.log.Promise()
 	}
 	r.log.SetVerified(m.Proven())
@@ -332,6 +332,7 @@ func encodeReport(report recovery.Report) *wire.Probe {
 		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Attests: report.Attests,
 		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives,
 		Incarnation: uint64(report.Own), YourIncarnation: uint64(report.Yours), ThirdIncarnation: uint64(report.Third),
+		ArbiterIncarnation: uint64(report.Arbiter),
 	}
 }
 
@@ -347,6 +348,7 @@ func decodeReport(p *wire.Probe) recovery.Report {
 		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Attests: p.Attests,
 		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives,
 		Own: recovery.Incarnation(p.Incarnation), Yours: recovery.Incarnation(p.YourIncarnation), Third: recovery.Incarnation(p.ThirdIncarnation),
+		Arbiter: recovery.Incarnation(p.ArbiterIncarnation),
 	}
 }
 

@@ -133,9 +133,12 @@ func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 			moveToSpare := func(n *node) (moveBack func()) {
 				restart := w.stop(record.Kill, n)
 				former := n.disk.clone()
-				n.disk.replace(markDir, nil)
+				for _, dir := range []string{dataDir, markDir, stateDir} {
+					n.disk.replace(dir, nil)
+				}
 				restart()
 				w.must(w.eventually(10*time.Second, n.ready), "%s waits on the spare machine", n)
+				w.sleep(2 * time.Second) // An arbiter is ready before it has had its testimony.
 				return func() { n.disk = former }
 			}
 			w.startWaiters()
@@ -164,6 +167,5 @@ func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 		return denied
 	}
 	require.Zero(t, denials(false), "the arbiter knows of B's later incarnation")
-	denied := denials(true)
-	knownissue.Expect(t, "arbiter-on-former-machine", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
+	require.Zero(t, denials(true), "B and C know of the arbiter's")
 }
