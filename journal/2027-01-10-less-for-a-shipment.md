@@ -94,6 +94,19 @@ So a cluster ends when its slowest core is full, at a mean of about 85%.
 On the busy machine, `scripts/bench-pair.sh` ran both builds with their profiles, at 3,000 a second each. `a46fcb10` took 530, 542 and 510 µs, and this version 514, 522 and 508. No answer was wrong.
 That is 0.4 to 3.7% less. It has the other changes of the day too, such as those to the store.
 
+On the quiet machine, both ran the full job at the goal's 10,800 a second, for two minutes with 200,000 residents a node. They ran at the same time on different cores, shared the disk, and changed cores for the second pair.
+About 618,000 journals of each run were read back, and no answer was wrong.
+
+| Pair | `a46fcb10`: µs; p99 in ms; refused | `8e5a0d14` |
+|---|---|---|
+| First | 240; 308; 2.0% | 237; 329; 1.0% |
+| Second | 223; 129; none | **221; 99; none** |
+
+**So this version is about 1% cheaper, and kept the limits at 3,600 a core in one run of two, by a millisecond. The goal is not shown to hold.** We do not know why the first pair was 7% dearer for both.
+
+The goals through Zeebe's protocol and REST are missed. Offered their 8,700 and 6,600 a second for 45 s beside the run at 12,000, the nodes were 90% busy and started 5,200 and 5,300, at 519 and 504 µs.
+Their generators were 85 to 88% busy too, and `a46fcb10` was not run so. Clients' sockets took 10% and 19% of the nodes, nearly all in the kernel, and the gateways and the frontend another 18% and 19%.
+
 ### Three nodes of eight cores
 
 The two builds ran in turn on the quiet machine, with 66,000 offered for 33 s and 10,000 residents a node. The figures are from the twelfth second on, except for the p99. No answer was wrong, but the journals were not read back.
@@ -106,3 +119,5 @@ The two builds ran in turn on the quiet machine, with 66,000 offered for 33 s an
 
 **So this version is the faster one there,** which the [earlier pairs](2027-01-10-lanes.md#old-and-new-in-turn) had left in doubt. On the disk, both lose their rate after some 20 s at 500 to 640 MB/s, and the cores then wait for it.
 That disk takes 1.4 to 1.7 GB/s for a second or two. At 2,900 a core, three nodes would ask 650 MB/s of it, and even the least of 7 KB would be 490. They need a disk each.
+
+With the data in memory, `8e5a0d14` took all of the goal's 69,600 a second for 28 s, at 278 µs and with 6.5 of each node's 8 cores. Its p99 of 179 ms missed the limit. The host withheld 63 s of CPU time in that run, and 2 s in the one at 66,000.
