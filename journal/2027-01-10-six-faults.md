@@ -61,6 +61,7 @@ left no gap lately and then stops for 140 to 400 ms is now replaced, where it wa
 - **A pause has a second stall at 0.6 s,** in five of the six runs. The new leader waits 0.5 s for the old one's leases, and then hands out a thousand jobs at once. It could hand out at once the jobs that were made in its own term.
 - **A drain has stalls of up to 1.5 s, and some refusals came from a shard that does not move.** We suppose that the node which takes a replica runs the entries since the snapshot at full speed, since an observer gets no write sets. We have no profile of it.
 - **The hand-over of a move** is four to seven times its least. Only a successor that keeps its parent's open store would come near that.
+- **Ten minutes away at 1,500 a second began two copies,** although neither was installed, and the node was ready after 46 s. That was one run on a machine with a load over 100. We suppose that a lead had passed meanwhile, which loses its write sets.
 - Nodes of several cores, and clusters of several cells, were not run.
 
 ## One owner for admission
