@@ -54,6 +54,7 @@ left no gap lately and then stops for 140 to 400 ms is now replaced, where it wa
 ## Wrong guesses
 
 - We first had clients avoid a node until its replicas were ready, as a load balancer does. That made a wipe worse, as the middle column shows, because the other two then had its clients as well as its shards and its copies.
+- After the runs above, the simulation showed two mistakes. A tick just after a follower had forgotten its leader put it back on the long timeout, which may explain the longer pauses. And followers passed held pings on before the new leader served. Both are mended, but the benchmark has not been run since.
 - We took the cost of a move for its hand-over. That was a fifth of the stall, and the rest was the recount.
 
 ## What stands in the way

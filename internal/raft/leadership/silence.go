@@ -33,11 +33,12 @@ type silenceWatch struct {
 func (s *Elector) setCheckLimit(f *Facts) {
 	s.longestGap.fade()
 	s.checkLimit = 0
-	if f.Leader == 0 || len(f.Peers) < 2 {
+	// Raft has forgotten the leader a check before the follower campaigns, so this does not go by f.Leader.
+	if s.former == 0 || s.attempts > 0 || s.balloted || len(f.Peers) < 2 {
 		return
 	}
 	other := f.Peers[0]
-	if other.ID == f.Leader {
+	if other.ID == s.former {
 		other = f.Peers[1]
 	}
 	usual := time.Duration(max(s.longestGap, s.machine.lateTick, s.machine.lateLeader))

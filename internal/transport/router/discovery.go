@@ -79,7 +79,9 @@ func (r *Router) holdTime() time.Duration { return r.pingInterval() + tick }
 // LeaderChanged says that this node's replica of a group has heard of a new leader, or has begun to serve. Neither the
 // pings that it holds nor this node's own calls then wait for a tick.
 func (r *Router) LeaderChanged(group uint64) {
-	r.reviewHeldPings()
+	if r.Replicas.Leader(group) == r.Self {
+		r.reviewHeldPings() // A follower passes them on only once, and so waits for its tick, by when the leader serves.
+	}
 	if route := r.routes[group]; route != nil && !route.moved && route.leader != r.Replicas.Leader(group) {
 		route.hasStranded = true
 		r.pingReplicas(route)
