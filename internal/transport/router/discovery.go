@@ -79,8 +79,11 @@ func (r *Router) holdTime() time.Duration { return r.pingInterval() + tick }
 // LeaderChanged says that this node's replica of a group has heard of a new leader, or has begun to serve. Neither the
 // pings that it holds nor this node's own calls then wait for a tick.
 func (r *Router) LeaderChanged(group uint64) {
-	if r.Replicas.Leader(group) == r.Self {
-		r.reviewHeldPings() // A follower passes them on only once, and so waits for its tick, by when the leader serves.
+	r.reviewHeldPings()
+	for _, h := range r.held {
+		if h.group == group {
+			h.leader = 0 // The leader may not serve yet, so the next tick passes them on again.
+		}
 	}
 	if route := r.routes[group]; route != nil && !route.moved && route.leader != r.Replicas.Leader(group) {
 		route.hasStranded = true
