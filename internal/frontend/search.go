@@ -13,6 +13,12 @@ import (
 
 func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 	m := f.Catalog.Map()
+	for _, by := range op.Sort {
+		if !search.CanSort(op.Kind, by.Field) {
+			done(api.Failure(api.Code_INVALID_ARGUMENT, "this search cannot be sorted by %.40q: name a member of its items that is no list or object", by.Field))
+			return
+		}
+	}
 	if op.Kind.InCatalog() {
 		f.searchDefinitions(op, done)
 		return
@@ -40,7 +46,7 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 			everywhere()
 			return
 		}
-		if mayMissChildren && len(page.GetCoverage().GetMissingShards()) > 0 {
+		if mayMissChildren && len(op.Sort) == 0 && len(page.GetCoverage().GetMissingShards()) > 0 {
 			page.Next = search.NextCursor(op, new(api.Found), []keys.Range{allSlots}) // Any shard may yet have to be asked.
 		}
 		done(response)
@@ -56,7 +62,7 @@ func refuseWhereEndedInstancesWere() *api.Response {
 func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool, done func(*api.Response)) {
 	total := len(f.Catalog.Map().Shards)
 	limitFor := func(shards int) uint32 {
-		if !byShares {
+		if !byShares || len(op.Sort) > 0 {
 			return op.Limit
 		}
 		// Instances are spread evenly, so some shards seldom have more of a page than this.
@@ -75,7 +81,7 @@ func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool,
 				return
 			}
 			whole := len(all.Coverage.MissingShards) == 0
-			if whole && byShares && page.endsAtShare && len(all.Items) < int(op.Limit) {
+			if whole && byShares && len(op.Sort) == 0 && page.endsAtShare && len(all.Items) < int(op.Limit) {
 				f.searchShards(op, slots, false, done)
 				return
 			}
@@ -86,7 +92,9 @@ func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool,
 				return
 			}
 			all.Exact = all.Exact && whole
-			all.Next = search.NextCursor(op, all, g.missing)
+			if len(op.Sort) == 0 {
+				all.Next = search.NextCursor(op, all, g.missing)
+			}
 			f.unlessKeyless(op, all, done)
 		},
 	}

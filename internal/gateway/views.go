@@ -14,6 +14,9 @@ import (
 // The usual and the greatest size of a search's page.
 const DefaultItems, MaxItems = 100, 1000
 
+// MaxSortFields bounds the fields of one order, and MaxPassedOver the items of earlier pages that a sorted search leaves out.
+const MaxSortFields, MaxPassedOver = 8, 50_000
+
 const (
 	defaultFeedPage = 1000
 	maxTimerHours   = 366 * 24
@@ -45,6 +48,7 @@ func (c *check) search(s *api.Search) {
 	if s.From != nil && (s.From.ByEnd != s.ByEnd || s.From.EndedAt < 0 || s.From.EndedAt > 0 && !s.ByEnd) {
 		c.invalid("the cursor is that of a search in another order: send the same sort with each page")
 	}
+	c.sorting(s)
 	operands := 0
 	conditions := c.flatten(s.Kind, s.Conditions)
 	c.oneSignal(s.Conditions, conditions)
@@ -57,6 +61,16 @@ func (c *check) search(s *api.Search) {
 		return
 	}
 	c.respellValues(conditions)
+}
+
+func (c *check) sorting(s *api.Search) {
+	switch {
+	case len(s.Sort) > MaxSortFields || len(s.PassedOver) > MaxPassedOver+MaxItems:
+		c.invalid("a search can be sorted by %d fields, and pass over %d items", MaxSortFields, MaxPassedOver)
+	case len(s.Sort) > 0 && (s.ByEnd || s.Tally || s.Inventory), len(s.Sort) == 0 && len(s.PassedOver) > 0:
+		c.invalid("only a sorted search can pass over items, and it cannot also go by ends, tally or take an inventory")
+	}
+	slices.Sort(s.PassedOver)
 }
 
 // respellValues gives the JSON that variables are compared with its canonical spelling, which is the one that the shards compare.

@@ -229,7 +229,12 @@ func (s *Search) variables(kept shard.Kept, scopes iter.Seq[process.ActiveElemen
 		if s.pauseBefore(kept, scope.Version()) {
 			return
 		}
-		for _, v := range s.firstVariables(kept, scope, hides) {
+		for n, v := range s.firstVariables(kept, scope, hides) {
+			if s.ranking != nil && n == s.variablesAtOnce() {
+				s.req.From = &api.Place{StartedAt: kept.StartedAt, Key: kept.Key, Rank: scope.Version(), Name: v.Name}
+				s.paused = true
+				return
+			}
 			if s.req.Truncate {
 				search.Truncate(v)
 			}
@@ -241,10 +246,18 @@ func (s *Search) variables(kept shard.Kept, scopes iter.Seq[process.ActiveElemen
 	}
 }
 
+// variablesAtOnce returns how many variables of one scope a step takes. A sorted search needs them all, so it goes on in the next.
+func (s *Search) variablesAtOnce() int {
+	if s.ranking != nil {
+		return 2000
+	}
+	return int(s.req.Limit)
+}
+
 // firstVariables returns the matching variables of a scope in the order of their names: enough to fill the page,
 // and one more. A scope may have hundreds of thousands, which would take too long to sort.
 func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement, hides hider) (found []*api.Variable) {
-	wanted := int(s.req.Limit) + 1
+	wanted := s.variablesAtOnce() + 1
 	cut := func() {
 		slices.SortFunc(found, func(a, b *api.Variable) int { return cmp.Compare(a.Name, b.Name) })
 		found = found[:min(len(found), wanted)]

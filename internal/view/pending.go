@@ -140,15 +140,18 @@ func (b *batch) appendEntry(inst *process.Instance, journalBytes int, settings *
 	if journalBytes > MinInstanceBytes {
 		add(index.Size, sizeClassOf(journalBytes))
 	}
-	hasTasks := false
+	tasks := 0
 	inst.CountFacts(func(fact process.Fact, count int) {
-		hasTasks = hasTasks || fact.Kind == process.UserTaskOpen
+		if fact.Kind == process.UserTaskOpen {
+			tasks += count
+		}
 		term := termFor(fact, inst.DefinitionKey)
 		for range count {
 			b.terms = append(b.terms, term)
 		}
 	})
-	if hasTasks {
+	if tasks > 0 {
+		b.terms = appendPriorityTerms(b.terms, inst, tasks)
 		b.terms = appendPeopleTerms(b.terms, inst)
 	}
 	b.terms = appendVariableTerms(b.terms, inst, settings)

@@ -27,6 +27,8 @@ type Search struct {
 	// BlockLimit, unless it is zero, leaves out the instances whose keys are in that block or a later one. It
 	// is only for a search of instances, and must be set before the first step.
 	BlockLimit uint64
+	// Complete, if set, adds to an item what the journal does not have. An item can be sorted by that.
+	Complete func(*api.Item)
 
 	view *View
 	// req is a copy of the request. Its From moves on when a step ends in the middle of an instance.
@@ -56,6 +58,8 @@ type Search struct {
 	// ended is set while a search by end goes through the instances that have ended. Those above come afterwards.
 	ended *endOrder
 	later laterEnds
+	// ranking is nil unless the search is sorted.
+	ranking *ranking
 
 	// loadedAt is what the step had cost when the current instance was loaded, and paused says that the step
 	// has ended inside that instance.
@@ -91,6 +95,9 @@ func (v *View) Search(req *api.Search) *Search {
 	s.lookUp = s.findNamed()
 	s.sortInstances()
 	s.prepareNarrowing()
+	if len(req.Sort) > 0 {
+		s.ranking = &ranking{order: search.NewOrder(s.req)}
+	}
 	return s
 }
 
@@ -333,6 +340,7 @@ func (s *Search) clauses() (clauses []clause) {
 	if s.past {
 		return append(clauses, s.view.pastClause(s.req.Kind, s.filter))
 	}
+	s.listPriorities()
 	return append(clauses, s.view.clauses(s.req.Kind, s.filter)...)
 }
 
@@ -396,12 +404,12 @@ func (s *Search) countBeyondLimit(c clause) (count int64, ok bool) {
 // walk reads the pages of a part that the clauses point to, and reports whether it
 // reached the end of the part.
 func (s *Search) walk(part index.PageRange, clauses []clause) bool {
-	numbers := s.pagesToRead(part, clauses)
+	numbers := s.pagesToRead(part, s.withPriorityClause(clauses))
 	if s.req.NewestFirst {
 		slices.Reverse(numbers)
 	}
 	for _, number := range numbers {
-		s.instances = s.candidates(s.view.serving.Page(number), clauses)
+		s.instances = s.candidates(s.view.serving.Page(number), s.withPriorityClause(clauses))
 		if s.req.NewestFirst {
 			s.pages.End = number
 		} else {
@@ -503,6 +511,13 @@ func (s *Search) examine(key uint64) {
 				s.tally(kept)
 				return
 			}
+			if s.Complete != nil {
+				s.Complete(item)
+			}
+			if s.ranking != nil {
+				s.rank(item)
+				continue
+			}
 			// The first item that does not fit marks where the next page begins.
 			if len(s.found.Items) == int(s.req.Limit) || s.bytes >= search.PageBytes {
 				s.found.Next = item.Place
@@ -560,6 +575,10 @@ func (s *Search) Found() *api.Found {
 	}
 	s.found.Tally = s.sortedTally()
 	s.found.KeylessUntil = s.keylessUntil()
+	if s.ranking != nil {
+		s.finishRanking()
+		return s.found
+	}
 	s.found.Exact = s.counted
 	if !s.counted {
 		s.found.Total = uint64(len(s.found.Items))

@@ -48,6 +48,8 @@ func countValues(encoded []byte, message protoreflect.MessageDescriptor, count i
 			switch {
 			case field.Message() != nil:
 				count = countValues(content, field.Message(), count)
+			case field.Kind() == protoreflect.Fixed64Kind:
+				count += len(content) / 8
 			case field.Kind() != protoreflect.StringKind && field.Kind() != protoreflect.BytesKind:
 				count += len(content) // These are packed numbers, of at least one byte each.
 			}

@@ -1,11 +1,10 @@
 package rest
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 type decisionInstanceSearch searchRequest[decisionInstanceFilter]
@@ -45,7 +44,7 @@ func decisionInstanceOf(item *api.Item) DecisionInstance {
 	evaluated := item.DecisionInstance
 	return DecisionInstance{
 		DecisionEvaluationInstanceKey: api.EvaluationKey(item.Instance.InstanceKey, item.EvaluationNumber()),
-		DecisionEvaluationKey:         Key(cmp.Or(item.OwnKey, keys.OfElement(item.Instance.InstanceKey, evaluated.Version), item.Instance.InstanceKey)),
+		DecisionEvaluationKey:         Key(search.DecisionEvaluationKey(item)),
 		State:                         item.State, EvaluationDate: timeOf(item.EndedAt),
 		EvaluationFailure: NullableText(evaluated.Failure), Result: string(evaluated.Result),
 		DecisionDefinitionID: d.Id, DecisionDefinitionKey: Key(d.Key), DecisionDefinitionName: d.Name, DecisionDefinitionVersion: d.Version,

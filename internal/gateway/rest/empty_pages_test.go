@@ -54,7 +54,9 @@ func (s *slowShards) Submit(_ context.Context, req *api.Request, done func(*api.
 	case s.hasMatch:
 		page.Items = []*api.Item{{Place: &api.Place{StartedAt: at}, Instance: &api.View{InstanceKey: 7, Definition: new(api.Definition)}}}
 	}
-	page.Next = search.NextCursor(op, page, missing)
+	if len(op.Sort) == 0 { // A sorted search does not go on for a missing shard.
+		page.Next = search.NextCursor(op, page, missing)
+	}
 	done(&api.Response{Result: &api.Response_Found{Found: page}})
 }
 

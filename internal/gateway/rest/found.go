@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 // The pages of each kind of search.
@@ -49,14 +50,8 @@ type ProcessDefinition struct {
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
 	d := item.Instance.Definition
-	state := api.State_ACTIVE.String()
-	if item.Status.GetDeleted() {
-		state = "DELETED"
-	} else if item.Status.GetSuspended() {
-		state = api.State_SUSPENDED.String()
-	}
 	return ProcessDefinition{
-		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, api.TenantID(d.Tenant), d.StartForm != nil, state,
+		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, api.TenantID(d.Tenant), d.StartForm != nil, search.DefinitionState(item),
 		NullableText(item.Instance.VersionTag), append([]string{}, item.Status.GetIndexedVariables()...), item.Status.GetHoldBefore(),
 	}
 }

@@ -65,7 +65,7 @@ func (c *call) gatherAtOnePosition(op *api.Search, enough int) (first *api.Respo
 
 func tooMuchToGather(op *api.Search) *api.Response {
 	return api.Failure(api.Code_TOO_LARGE, "this request needs all its matches at once, and they are too many (over %d, or %d MiB) or take too long to find: "+
-		"%s, or leave out sort and page.from", maxGatheredItems, maxGatheredBytes>>20, remedyFor(op))
+		"%s, or leave out page.from", maxGatheredItems, maxGatheredBytes>>20, remedyFor(op))
 }
 
 func appendPage(all, page *api.Found) {
@@ -73,10 +73,14 @@ func appendPage(all, page *api.Found) {
 	all.Next = page.Next
 	all.Total = max(all.Total, uint64(len(all.Items)))
 	all.PartialInstances = search.AddPartial(all.PartialInstances, page.PartialInstances...)
-	if position := page.Coverage.GetPosition(); len(position) > 0 {
-		all.Coverage.Position = search.FirstPosition(all.Coverage.Position, position)
+	addCoverage(all.Coverage, page.Coverage)
+}
+
+func addCoverage(all, part *api.Coverage) {
+	if position := part.GetPosition(); len(position) > 0 {
+		all.Position = search.FirstPosition(all.Position, position)
 	}
-	if missing := page.Coverage.GetMissingShards(); len(missing) > 0 {
-		all.Coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(append(missing, all.Coverage.MissingShards...))))
+	if missing := part.GetMissingShards(); len(missing) > 0 {
+		all.MissingShards = slices.Compact(slices.Sorted(slices.Values(append(missing, all.MissingShards...))))
 	}
 }

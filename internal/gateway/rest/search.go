@@ -17,14 +17,14 @@ type searchRequest[Filter ~filter] struct {
 }
 
 type sorting struct {
-	Field string `json:"field" doc:"A member of the items. Unless it is the search's own order, or the endDate of instances, at most 5,000 items may match."`
+	Field string `json:"field" doc:"A member of the items. Unless it is the search's own order, or the endDate of instances, the first 50,000 items can be paged through."`
 	Order string `json:"order,omitempty" doc:"ASC, which is the default, or DESC."`
 }
 
 type pageRequest struct {
 	Limit  int32       `json:"limit,omitempty" doc:"100 by default, and no more than 1,000."`
 	After  string      `json:"after,omitempty" doc:"The endCursor of the page before."`
-	From   int32       `json:"from,omitempty" doc:"How many items to skip, within the first 5,000. Paging with after has no such bound."`
+	From   int32       `json:"from,omitempty" doc:"How many items to skip, within the first 5,000 in the search's own order, and 50,000 in another."`
 	Before unsupported `json:"before"`
 }
 

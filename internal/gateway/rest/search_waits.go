@@ -1,11 +1,10 @@
 package rest
 
 import (
-	"cmp"
 	"encoding/json"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 type (
@@ -105,16 +104,11 @@ func subscriptionOf(item *api.Item) Subscription {
 	delete(properties, api.InboundTypeProperty)
 	tool, _ := json.Marshal(properties)
 	return Subscription{
-		MessageSubscriptionKey: subscriptionKeyOf(item), MessageSubscriptionState: item.State, MessageSubscriptionType: "PROCESS_EVENT",
+		MessageSubscriptionKey: Key(search.SubscriptionKey(item)), MessageSubscriptionState: item.State, MessageSubscriptionType: "PROCESS_EVENT",
 		MessageName: w.Name, CorrelationKey: w.CorrelationKey, ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey),
 		LastUpdatedDate: timeOf(w.Since), ProcessDefinitionName: item.Instance.ProcessName,
 		ToolProperties: tool, ToolName: properties[api.ToolPropertyPrefix+"name"], InboundConnectorType: connector, Owner: ownerOf(item.Instance),
 	}
-}
-
-// subscriptionKeyOf computes a key from the event that opened the wait, unless it has one, and if that is not too far into the journal.
-func subscriptionKeyOf(item *api.Item) Key {
-	return Key(cmp.Or(item.OwnKey, keys.OfElement(item.Instance.InstanceKey, item.WaitId), item.Wait.ElementInstanceKey, item.Instance.InstanceKey))
 }
 
 // A Correlation is a published message that an instance has taken, or that has started it.
@@ -138,7 +132,7 @@ func correlationOf(item *api.Item) Correlation {
 	w := item.Wait
 	return Correlation{
 		MessageKey: Key(w.Key), MessageName: w.Name, CorrelationKey: NullableText(w.CorrelationKey), CorrelationTime: timeOf(w.Since),
-		ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey), SubscriptionKey: subscriptionKeyOf(item),
+		ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey), SubscriptionKey: Key(search.SubscriptionKey(item)),
 		PartitionID: 1, Owner: ownerOf(item.Instance),
 	}
 }

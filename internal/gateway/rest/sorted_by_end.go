@@ -11,7 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// answerSortedOrByEnd leaves the order to the shards from the first page on for which the matches are too many to sort.
+// answerSortedOrByEnd leaves the order to the index of ends from the first page on for which the matches are many.
 func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
 	returned := op.From.GetReturned()
 	byEnd := proto.CloneOf(op)
@@ -24,7 +24,7 @@ func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
 		}
 	}
 	byEnd.ByEnd = true
-	byEnd.NewestFirst = c.arrangement.fields[0].descending
+	byEnd.NewestFirst = c.arrangement.fields[0].Descending
 	c.arrangement = &arrangement{skip: c.arrangement.skip, passOver: returned}
 	return c.answerArranged(byEnd)
 }
@@ -73,5 +73,5 @@ func (c *call) answerPassingOver(op *api.Search, limit int) *api.Response {
 
 // hashWithoutEnd returns the hash that an instance's place has in the order of starts.
 func hashWithoutEnd(place *api.Place) uint64 {
-	return hashOf(&api.Place{StartedAt: place.StartedAt, Key: place.Key, Rank: place.Rank, Name: place.Name})
+	return search.HashOf(&api.Place{StartedAt: place.StartedAt, Key: place.Key, Rank: place.Rank, Name: place.Name})
 }

@@ -2,29 +2,43 @@ package rest
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// A taskList answers searches as the shards would, and never knows the total.
+// A taskList answers searches as the shards would. It knows the total only of a sorted one, of which it reads 700 tasks at a time.
 type taskList []*api.UserTask
 
 func (l *taskList) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
-	op := req.GetSearch()
+	everySlot := keys.Range{Last: keys.Slots - 1}
+	op := proto.CloneOf(req.GetSearch())
+	op.From = search.FromIn(op, everySlot)
 	matches := new(api.Found)
 	for _, task := range *l {
 		if place := (&api.Place{StartedAt: int64(task.Key)}); !search.Skips(op, place) {
 			matches.Items = append(matches.Items, &api.Item{Place: place, UserTask: task})
 		}
+	}
+	if len(op.Sort) > 0 {
+		if len(matches.Items) > 700 {
+			matches.Next = search.Unfinished(op, everySlot, matches.Items[700].Place)
+			matches.Items = matches.Items[:700]
+		}
+		matches.Total = uint64(len(matches.Items))
 	}
 	page := &api.Found{Coverage: new(api.Coverage)}
 	search.MergeFound(op, page, matches)
@@ -102,13 +116,14 @@ func TestLongTextsAreSortedByAllTheirBytes(t *testing.T) {
 	require.Equal(t, []Key{2, 3, 1}, keys)
 }
 
-func TestOnlyTheSearchsOwnOrderServesAnyNumberOfMatches(t *testing.T) {
+func TestAnyOrderServesAnyNumberOfMatches(t *testing.T) {
 	l := tasksOf(maxGatheredItems + 1)
 	for body, want := range map[string]int{
-		`{"sort": [{"field": "priority"}]}`:                 413,
-		`{"page": {"from": 5000}}`:                          413,
-		`{"sort": [{"field": "processInstanceStartDate"}]}`: 200,
-		`{"sort": [{"field": "candidateUsers"}]}`:           400,
+		`{"sort": [{"field": "priority"}]}`:                          200,
+		`{"sort": [{"field": "priority"}], "page": {"from": 50001}}`: 413,
+		`{"page": {"from": 5000}}`:                                   413,
+		`{"sort": [{"field": "processInstanceStartDate"}]}`:          200,
+		`{"sort": [{"field": "candidateUsers"}]}`:                    400,
 	} {
 		status, _, _ := l.search(t, body)
 		require.Equal(t, want, status, body)
@@ -120,4 +135,32 @@ func TestOnlyTheSearchsOwnOrderServesAnyNumberOfMatches(t *testing.T) {
 	require.Equal(t, []Key{1503}, keys)
 	status, _, _ := l.search(t, fmt.Sprintf(`{"sort": [{"field": "priority"}], "page": {"after": %q}}`, paging.EndCursor))
 	require.Equal(t, 400, status, "that cursor belongs to another order")
+}
+
+func TestASortedPageAtAnyOffsetIsThatOfAPlainSort(t *testing.T) {
+	l := tasksOf(12_000)
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, task := range l {
+		task.Priority = random.Int32N(101)
+	}
+	sorted := slices.Clone(l)
+	slices.SortStableFunc(sorted, func(a, b *api.UserTask) int { return int(b.Priority - a.Priority) })
+	want := list(sorted, func(task *api.UserTask) Key { return Key(task.Key) })
+	const query = `{"sort": [{"field": "priority", "order": "DESC"}], "page": {"limit": 30, "from": %d, "after": %q}}`
+	for _, from := range []int{0, 1, 985, 1000, 6543, 11_950} {
+		_, first, paging := l.search(t, fmt.Sprintf(query, from, ""))
+		require.EqualValues(t, len(l), paging.TotalItems)
+		_, second, paging := l.search(t, fmt.Sprintf(query, 0, paging.EndCursor))
+		require.Equal(t, want[from:min(from+60, len(l))], append(first, second...), from)
+		require.Equal(t, from+60 < len(l), paging.HasMore)
+	}
+}
+
+func TestASortedSearchIsRefusedOnlyBeyondWhatItsCursorHolds(t *testing.T) {
+	l := tasksOf(3)
+	for returned, want := range map[int]int{gateway.MaxPassedOver: 200, gateway.MaxPassedOver + 1: 413} {
+		cursor, _ := (&api.Place{SortFields: 1, Returned: make([]uint64, returned)}).MarshalVT()
+		status, _, _ := l.search(t, fmt.Sprintf(`{"sort": [{"field": "priority"}], "page": {"after": %q}}`, base64.StdEncoding.EncodeToString(cursor)))
+		require.Equal(t, want, status)
+	}
 }

@@ -477,6 +477,7 @@ func (r *searchRead) slice() (cost time.Duration, done bool) {
 	if r.search == nil {
 		r.search = r.View.Search(r.req)
 		r.search.BlockLimit = r.blockLimit
+		r.search.Complete = r.showHolder
 	}
 	if r.search.NeedsIndex() {
 		r.behind = !r.indexIsReady()
@@ -498,14 +499,14 @@ func (r *searchRead) answer() *api.Response {
 	if r.search.TooCostly() {
 		return search.TooCostly()
 	}
-	found := r.search.Found()
-	for _, item := range found.Items {
-		if item.Job != nil && item.State == "CREATED" {
-			item.Wait.Kind = "JOB"
-			r.jobs.ShowHolders(item.Wait)
-		}
+	return &api.Response{Result: &api.Response_Found{Found: r.search.Found()}}
+}
+
+func (r *searchRead) showHolder(item *api.Item) {
+	if item.Job != nil && item.State == "CREATED" {
+		item.Wait.Kind = "JOB"
+		r.jobs.ShowHolders(item.Wait)
 	}
-	return &api.Response{Result: &api.Response_Found{Found: found}}
 }
 
 // drop answers a search that has run out of time with what it has found, and where to go on.

@@ -33,7 +33,7 @@ func TestStatisticsEqualTheJournalsAfterFaultsAndSplits(t *testing.T) {
 func (w *world) askAllShards(req *api.Request) (response *api.Response) {
 	whole := w.eventually(time.Minute, func() bool {
 		_, response = w.exchange(w.anyNode(), proto.CloneOf(req))
-		return response.Code == api.Code_OK && len(response.GetFound().GetCoverage().GetMissingShards())+len(response.GetCounts().GetCoverage().GetMissingShards()) == 0
+		return response != nil && response.Code == api.Code_OK && len(response.GetFound().GetCoverage().GetMissingShards())+len(response.GetCounts().GetCoverage().GetMissingShards()) == 0
 	})
 	w.must(whole, "a healthy cluster answers %v with %v", req, response)
 	return response

@@ -23,6 +23,7 @@ const (
 	Value                   // a hash of the name and the value of an indexed variable, of a child's root or business id, or of who may do a task
 	Irregular               // the instance has had an incident or a migration: twice its api.State, plus one for an incident
 	Size                    // the size class of a journal that is not small
+	Priority                // the priority of an open user task, or a greater number if that is not known
 )
 
 // Traits are true of a whole instance, and are part of each of its terms that has a definition. So instances that
@@ -38,7 +39,7 @@ const (
 )
 
 // A Term is something that is true of an instance, perhaps several times. It has a
-// kind, a definition and traits unless it is a Timer or a Value, and a value. Terms sort in that order.
+// kind, a definition and traits unless it is a Timer, a Value or a Priority, and a value. Terms sort in that order.
 type Term uint64
 
 const (
@@ -47,7 +48,7 @@ const (
 	traitShift                 = definitionShift - traitBits
 )
 
-func (k Kind) hasDefinition() bool { return k != Timer && k != Value }
+func (k Kind) hasDefinition() bool { return k != Timer && k != Value && k != Priority }
 
 // AnyValue is the term of an instance whose variables may have any values.
 const AnyValue = Term(uint64(Value) << kindShift)
@@ -61,7 +62,7 @@ func ValueTerm(name string, value []byte) Term {
 	return NewTerm(Value, 0, uint64(max(1, uint32(hash))))
 }
 
-// NewTerm returns a term without traits. The definition of a Timer or a Value is zero.
+// NewTerm returns a term without traits. The definition of a Timer, a Value or a Priority is zero.
 func NewTerm(kind Kind, definition, value uint64) Term {
 	return Term(uint64(kind)<<kindShift | definition<<definitionShift | value)
 }

@@ -50,6 +50,10 @@ func MergeFound(s *api.Search, all, part *api.Found) {
 	all.MayHaveChildren = all.MayHaveChildren || part.MayHaveChildren
 	all.KeylessUntil = max(all.KeylessUntil, part.KeylessUntil)
 	all.Tally = mergeElements(all.Tally, part.Tally)
+	if len(s.Sort) > 0 {
+		mergeSorted(s, all, part)
+		return
+	}
 	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
 		all.Next = part.Next
 	}
