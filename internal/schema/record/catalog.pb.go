@@ -1116,8 +1116,10 @@ type Deployed struct {
 	BindsDeployment bool `protobuf:"varint,260,opt,name=binds_deployment,json=bindsDeployment,proto3" json:"binds_deployment,omitempty"`
 	// It is missing in the definitions of cluster versions up to 3.
 	Identities *Identities `protobuf:"bytes,300,opt,name=identities,proto3" json:"identities,omitempty"`
-	// It has a call that gives its child a business id.
-	NamesChildren bool `protobuf:"varint,470,opt,name=names_children,json=namesChildren,proto3" json:"names_children,omitempty"`
+	// The ids of the processes that it calls with its own business id, and with another. An empty id stands for an expression.
+	// They are missing if identities is.
+	Callees       []string `protobuf:"bytes,471,rep,name=callees,proto3" json:"callees,omitempty"`
+	NamedCallees  []string `protobuf:"bytes,472,rep,name=named_callees,json=namedCallees,proto3" json:"named_callees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,11 +1252,18 @@ func (x *Deployed) GetIdentities() *Identities {
 	return nil
 }
 
-func (x *Deployed) GetNamesChildren() bool {
+func (x *Deployed) GetCallees() []string {
 	if x != nil {
-		return x.NamesChildren
+		return x.Callees
 	}
-	return false
+	return nil
+}
+
+func (x *Deployed) GetNamedCallees() []string {
+	if x != nil {
+		return x.NamedCallees
+	}
+	return nil
 }
 
 // Identities say how the inputs of a definition's inbound connectors are told from their repeats; see bpmn.Identity.
@@ -2221,7 +2230,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x98\x05\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xb9\x05\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -2242,8 +2251,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeployment\x12?\n" +
 	"\n" +
 	"identities\x18\xac\x02 \x01(\v2\x1e.millrace.record.v1.IdentitiesR\n" +
-	"identities\x12&\n" +
-	"\x0enames_children\x18\xd6\x03 \x01(\bR\rnamesChildrenJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xcc\x01\n" +
+	"identities\x12\x19\n" +
+	"\acallees\x18\xd7\x03 \x03(\tR\acallees\x12$\n" +
+	"\rnamed_callees\x18\xd8\x03 \x03(\tR\fnamedCalleesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%J\x06\b\xd6\x03\x10\xd7\x03\"\xcc\x01\n" +
 	"\n" +
 	"Identities\x120\n" +
 	"\x04list\x18\x01 \x03(\v2\x1c.millrace.record.v1.IdentityR\x04list\x12\x1e\n" +

@@ -1102,17 +1102,27 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NamesChildren {
-		i--
-		if m.NamesChildren {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if len(m.NamedCallees) > 0 {
+		for iNdEx := len(m.NamedCallees) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NamedCallees[iNdEx])
+			copy(dAtA[i:], m.NamedCallees[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NamedCallees[iNdEx])))
+			i--
+			dAtA[i] = 0x1d
+			i--
+			dAtA[i] = 0xc2
 		}
-		i--
-		dAtA[i] = 0x1d
-		i--
-		dAtA[i] = 0xb0
+	}
+	if len(m.Callees) > 0 {
+		for iNdEx := len(m.Callees) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Callees[iNdEx])
+			copy(dAtA[i:], m.Callees[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Callees[iNdEx])))
+			i--
+			dAtA[i] = 0x1d
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.Identities != nil {
 		size, err := m.Identities.MarshalToSizedBufferVT(dAtA[:i])
@@ -2638,8 +2648,17 @@ func (m *Deployed) SizeVT() (n int) {
 		l = m.Identities.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.NamesChildren {
-		n += 3
+	if len(m.Callees) > 0 {
+		for _, s := range m.Callees {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NamedCallees) > 0 {
+		for _, s := range m.NamedCallees {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6212,11 +6231,11 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 470:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamesChildren", wireType)
+		case 471:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Callees", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6226,12 +6245,56 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.NamesChildren = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Callees = append(m.Callees, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 472:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedCallees", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NamedCallees = append(m.NamedCallees, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
