@@ -34,7 +34,7 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 	everywhere := func() {
 		f.sharing.do(&api.Request{Op: &api.Request_Search{Search: op}}, done, func(done func(*api.Response)) { f.searchShards(op, allSlots, true, done) })
 	}
-	if slots == allSlots || mayMissChildren && !byRoot && m.NamesChildren { // No root leads to a child with its own business id.
+	if slots == allSlots || mayMissChildren && !byRoot && mayMatchNamedChildren(m, op.Conditions) { // No root leads to a child with its own business id.
 		everywhere()
 		return
 	}

@@ -69,8 +69,8 @@ type Map struct {
 	starts
 	startEventsVersion uint64
 	bindingsVersion    uint64
-	// NamesChildren says that a child may have another business id than its root.
-	NamesChildren bool
+	// NamedChildren has, by tenant, the processes whose instances may have another business id than their root.
+	NamedChildren map[string][]string
 	// caught has the names of the messages that any version of any process waits for. caughtPrefixes has
 	// what those that are expressions begin with.
 	caught         map[string]bool
@@ -162,6 +162,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		next.Overlay = &Overlay{members: next.Members}
 	}
 	next.indexStarts()
+	next.indexNamedChildren(next.definitions[len(m.definitions):])
 	return &next
 }
 
@@ -213,7 +214,6 @@ func (m *Map) apply(c *record.Change, version uint64) {
 			d := &Definition{p, fileOf(version, i, source), c}
 			id := p.Definition.GetProcessId()
 			m.definitions = append(m.definitions, d)
-			m.NamesChildren = m.NamesChildren || p.NamesChildren
 			m.versions[id] = append(slices.Clip(m.versions[id]), d)
 		}
 	}
