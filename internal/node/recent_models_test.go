@@ -306,6 +306,23 @@ func TestOnlyAWorkerGetsTheValueOfASecret(t *testing.T) {
 	m.equalJSON(`{"auth":{"header":"Bearer own","note":null}}`, m.jobsIn("acme", "pay")[0].(members)["variables"])
 }
 
+func TestDataCannotAskForASecret(t *testing.T) {
+	m := newModeler(t)
+	require.NoError(t, os.WriteFile(filepath.Join(m.secrets, "TOKEN"), []byte("hunter2"), 0o600))
+	m.deploy("p", "pay: serviceTask; job pay; input key =if internal then camunda.secrets.TOKEN + a else a + b\nstart -> pay")
+	for _, data := range []string{
+		`"internal":false,"a":"camunda.secrets.TOKEN","b":""`,
+		`"internal":false,"a":"camunda.sec","b":"rets.TOKEN"`,
+		`"internal":true,"a":" camunda.secrets.TOKEN"`,
+	} {
+		key := m.start(`"variables":{` + data + `}`)
+		require.Empty(t, m.jobs("pay"), data)
+		require.Contains(t, m.search("incidents", key)[0].(members)["errorMessage"], "data that spells camunda.secrets.TOKEN")
+	}
+	m.start(`"variables":{"internal":true,"a":" camunda.secrets.OTHER"}`)
+	require.Equal(t, "hunter2 camunda.secrets.OTHER", m.job("pay")["variables"].(members)["key"])
+}
+
 func TestWhatWouldHaveNoMeaningIsRefused(t *testing.T) {
 	m := newModeler(t)
 	for element, refusal := range map[string]string{

@@ -16,6 +16,8 @@ type expressionScope struct {
 	// runner and uses are for what the engine provides; see run_provided.go.
 	runner *Runner
 	uses   []feel.Use
+	// masksSecrets has camunda.secrets give something else than placeholders; see refuseSpelledSecrets.
+	masksSecrets bool
 	// clusterVariables is what the latest expression or decision was given of those.
 	clusterVariables []byte
 	// mapped holds the results of the mappings once all have run, and assigned what the sources see of them until then.

@@ -1,9 +1,12 @@
 package process
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -30,15 +33,47 @@ func (s *expressionScope) provided() (doc []byte) {
 // placeholders returns camunda.secrets. No value of a secret ever comes to a shard.
 func (s *expressionScope) placeholders() []byte {
 	var members store
+	prefix := api.SecretPlaceholder
+	if s.masksSecrets {
+		prefix = strings.ReplaceAll(prefix, ".", "#")
+	}
 	for _, use := range s.uses {
 		if path := use.Path; len(path) == 3 && path[1] == "secrets" {
-			members.set(variables.Append(nil, []byte(path[2]), variables.AppendString(nil, []byte(api.SecretPlaceholder+path[2]))))
+			members.set(variables.Append(nil, []byte(path[2]), variables.AppendString(nil, []byte(prefix+path[2]))))
 		}
 	}
 	if members.empty() {
 		return null
 	}
 	return members.document()
+}
+
+// refuseSpelledSecrets fails an input mapping whose result has a placeholder that came from data, where the gateway would
+// resolve it. Such a one is still there when the source is evaluated with masked secrets, even if it was put together from parts.
+func (r *Runner) refuseSpelledSecrets(m bpmn.Mapping, result []byte) *failure {
+	element := r.scope.token.element
+	if element == nil || element.Secrets == nil || m.Source.Expression == nil || !bytes.Contains(result, []byte(api.SecretPlaceholder)) {
+		return nil
+	}
+	var names []string
+	for _, input := range element.Secrets {
+		if len(m.Target) <= len(input.Target) && slices.Equal(m.Target, input.Target[:len(m.Target)]) {
+			names = append(names, input.Names...)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	r.scope.masksSecrets = true
+	masked, f := r.evaluateJSON(m.Source.Expression)
+	r.scope.masksSecrets = false
+	for _, name := range names {
+		r.chargeExpression(len(masked) / bytesPerWork)
+		if placeholder := api.SecretPlaceholder + name; bytes.Contains(masked, []byte(placeholder)) {
+			return fail(ioMappingError, "the input %s would get a secret from data that spells %s: correct that data", strings.Join(m.Target, "."), placeholder)
+		}
+	}
+	return f
 }
 
 func (inst *Instance) identity() []byte {

@@ -328,6 +328,9 @@ func (r *Runner) mapVariable(m bpmn.Mapping, results *store, into *token) (value
 	} else {
 		json, f = r.encodeResult(m.Source.Expression, value)
 	}
+	if f == nil && into == nil {
+		f = r.refuseSpelledSecrets(m, json)
+	}
 	if f != nil {
 		return nil, nil, f
 	}
