@@ -182,8 +182,10 @@ type LossRepair struct {
 	ReconcileThrough uint64 `protobuf:"varint,10,opt,name=reconcile_through,json=reconcileThrough,proto3" json:"reconcile_through,omitempty"`
 	// How many of the rollbacks were under a release whose positions did not count them.
 	RollbacksBeforeUpgrade uint32 `protobuf:"varint,12,opt,name=rollbacks_before_upgrade,json=rollbacksBeforeUpgrade,proto3" json:"rollbacks_before_upgrade,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Some of its documents may not have been attached to their instances again.
+	Attaching     bool `protobuf:"varint,13,opt,name=attaching,proto3" json:"attaching,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossRepair) Reset() {
@@ -293,6 +295,13 @@ func (x *LossRepair) GetRollbacksBeforeUpgrade() uint32 {
 	return 0
 }
 
+func (x *LossRepair) GetAttaching() bool {
+	if x != nil {
+		return x.Attaching
+	}
+	return false
+}
+
 var File_millrace_record_v1_loss_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_loss_proto_rawDesc = "" +
@@ -307,7 +316,7 @@ const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\x05actor\x18\x06 \x01(\tR\x05actorJ\x04\b\x05\x10\x06\"Z\n" +
 	"\x06Losses\x124\n" +
 	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
-	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xcd\x03\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xeb\x03\n" +
 	"\n" +
 	"LossRepair\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x1a\n" +
@@ -324,7 +333,8 @@ const file_millrace_record_v1_loss_proto_rawDesc = "" +
 	"\x15awaits_reconciliation\x18\t \x01(\bR\x14awaitsReconciliation\x12+\n" +
 	"\x11reconcile_through\x18\n" +
 	" \x01(\x04R\x10reconcileThrough\x128\n" +
-	"\x18rollbacks_before_upgrade\x18\f \x01(\rR\x16rollbacksBeforeUpgradeJ\x04\b\v\x10\fB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\x18rollbacks_before_upgrade\x18\f \x01(\rR\x16rollbacksBeforeUpgrade\x12\x1c\n" +
+	"\tattaching\x18\r \x01(\bR\tattachingJ\x04\b\v\x10\fB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_loss_proto_rawDescOnce sync.Once

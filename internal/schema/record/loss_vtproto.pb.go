@@ -160,6 +160,16 @@ func (m *LossRepair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Attaching {
+		i--
+		if m.Attaching {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.RollbacksBeforeUpgrade != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RollbacksBeforeUpgrade))
 		i--
@@ -365,6 +375,9 @@ func (m *LossRepair) SizeVT() (n int) {
 	}
 	if m.RollbacksBeforeUpgrade != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RollbacksBeforeUpgrade))
+	}
+	if m.Attaching {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1010,6 +1023,26 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attaching", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Attaching = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
