@@ -11,9 +11,9 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/documents"
 	"github.com/millrace-io/millrace/internal/shard/state"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // upload takes one step. As on a node, the fingerprint is the same for all steps and objects.
@@ -245,10 +245,26 @@ func TestAnErasureJustAfterALossWaitsForItsDocument(t *testing.T) {
 		d.Id += "s"
 	}
 	c.lose(1, func() { c.mustUpload("up", d, reserve, attach, commitDocument) })
-	isEarly := c.acknowledged("erase", erase(key)) && c.document(d.Id) != nil
-	c.repair()
-	require.Nil(t, c.document(d.Id), knownissue.Worse)
-	knownissue.Expect(t, "erasure-passes-lost-attachment", "the document outlives", func(t testing.TB) {
-		require.False(t, isEarly, "the document outlives the acknowledgement")
-	})
+	require.False(t, c.acknowledged("erase", erase(key)), "the document outlives the acknowledgement")
+	for range 3 {
+		c.now += state.Second
+		c.workOff()
+		c.carryExcept(func(_ *replica, m *record.Envelope) bool { return m.DocumentAttachment != nil })
+	}
+	require.False(t, c.registered(), "the repair has not waited for the attachment")
+	require.False(t, c.acknowledged("erase", erase(key)))
+	for turn := 0; !c.registered(); turn++ {
+		require.Less(t, turn, 10)
+		c.now += state.Second
+		c.settle()
+	}
+	c.losses.Repaired = 1
+	c.everywhere(&record.Command{Losses: &c.losses})
+	for turn := 0; !c.acknowledged("erase", erase(key)); turn++ {
+		require.Less(t, turn, 10)
+		c.now += state.Second
+		c.workOff()
+		c.deliverOnce()
+	}
+	require.Nil(t, c.document(d.Id))
 }

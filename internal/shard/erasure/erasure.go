@@ -54,6 +54,9 @@ func splitErased(row []byte) (batch uint64, causal []byte) {
 // Erased reports whether an instance has been erased, and would otherwise still be kept.
 func (e *Eraser) Erased(instance uint64) bool { return e.Rows.Get(erasedKey(instance)) != nil }
 
+// IsUnfinished reports whether the erasure of an instance is still going through its auxiliary rows.
+func (e *Eraser) IsUnfinished(instance uint64) bool { return len(e.Rows.Get(erasedKey(instance))) > 1 }
+
 // Apply answers an Erase request.
 func (e *Eraser) Apply(cmd *record.Command) state.Result {
 	key, _ := cmd.Request.Target()
@@ -144,6 +147,10 @@ func (e *Eraser) ClearAuxRows(kind byte, argument []byte) (deleted int) {
 		return len(found)
 	}
 	if len(row) > 1 {
+		if e.AwaitsReconciliation() { // Other shards may have documents whose attachments this one has lost.
+			e.Sweeps.At(e.Meta.Now, kind, argument)
+			return len(found)
+		}
 		e.Barriers.Remove(c.Barriers)
 		e.Rows.Put(erasedKey(instance), []byte{1})
 	}
@@ -155,7 +162,7 @@ func (e *Eraser) ClearAuxRows(kind byte, argument []byte) (deleted int) {
 
 // forget deletes an instance's row in rows.TableErased, and reports false if that is still in use.
 func (e *Eraser) forget(instance uint64) bool {
-	if len(e.Rows.Get(erasedKey(instance))) > 1 {
+	if e.IsUnfinished(instance) {
 		return false
 	}
 	e.Rows.Delete(erasedKey(instance))

@@ -151,7 +151,7 @@ func (mb *CorrelationBuffers) requeue(key uint64, msg *record.Message) bool {
 	b := mb.loadFor(key, msg)
 	hasExpired := isPast(msg, msg.ExpiresAt, mb.Meta.Now)
 	holds := func(consumer *record.Consumer) bool { return consumer.AckDelayedFrom != 0 }
-	if mb.awaitsReconciliation() || b.attempting(msg) || hasExpired && slices.ContainsFunc(b.Consumers, holds) {
+	if mb.AwaitsReconciliation() || b.attempting(msg) || hasExpired && slices.ContainsFunc(b.Consumers, holds) {
 		return false
 	}
 	again := proto.CloneOf(mb.bufferedAfter(b, msg.Position-1))
