@@ -68,6 +68,22 @@ Sending the attachment as an envelope would have mended only the backup.
 A wait that goes on must name the same. Leaving it out means zero, so a client that knows only versions works until a rollback, and is then refused. The generation alone misses accepted losses,
 and a hash of the last event can be the same in two histories. The price is that all watchers of older instances begin again after a restore, even those who had seen nothing that was lost.
 
+## Two wrong answers that a check found
+
+**A copy of the store passed for the store.** Now the marker's name includes the store's location: the folder's inode number, or the endpoint, bucket and prefix.
+A move takes a marker that an operator writes, after which the catalog names only that one. The price is that all nodes must see the same inode number, or use the same endpoint.
+No network file system was tried. Three other rules were rejected without being built:
+
+- A new marker whenever a node starts. One node on a stale copy would take the store from all the others.
+- A new marker for each upload. Every upload would pass through the catalog.
+- Each shard demands its latest object. Different shards could settle on different copies.
+
+**cloned-disk-passes** is what remains. A clone of a disk keeps its inode numbers, and a copy on another disk can get the same number by chance. To tell those apart, nodes would have to look for each other's fresh writes.
+
+**An erasure passed a lost attachment.** Now a loss counts as repaired only when every shard's attachments are confirmed, and until then the losing shard keeps its erasures unfinished, which holds back their replies.
+That covers children too, which a refusal of the request would not. The price is that those erasures wait for all shards, also in a cluster without documents.
+A restore has no such end of its repair, so erasures do not wait after one. That is safe only if no backup has an upload's commit without its attachment, which the check did not see, but no test proves.
+
 ## Measurements
 
 `scripts/bench-documents.sh` has three nodes, Versity's S3 gateway and the Java client 8.9.0 share four cores of a busy machine, and kills a node about every ten seconds while files are uploaded.

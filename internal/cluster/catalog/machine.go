@@ -127,7 +127,7 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 		case cmd.SignOut != nil:
 			response = m.recordSignOut(cmd.SignOut, at.Earliest)
 		case cmd.ChooseStore != nil:
-			response = m.chooseStore(cmd.ChooseStore.Proposed)
+			response = m.chooseStore(cmd.ChooseStore)
 		case cmd.Loaded:
 			response = m.recordLoaded()
 		case cmd.Outcome != nil:
@@ -147,9 +147,9 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 	}
 }
 
-func (m *StateMachine) chooseStore(proposed uint64) *api.Response {
-	if m.current.DocumentStore == 0 && proposed != 0 {
-		m.commit(&record.Change{DocumentStore: proposed})
+func (m *StateMachine) chooseStore(op *api.ChooseStore) *api.Response {
+	if op.Replaces(m.current.DocumentStore) {
+		m.commit(&record.Change{DocumentStore: op.Proposed})
 	}
 	return &api.Response{Key: m.current.DocumentStore}
 }

@@ -185,7 +185,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		m.confirmedVersion = c.ClusterVersion
 	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
-	m.DocumentStore = cmp.Or(m.DocumentStore, c.DocumentStore)
+	m.DocumentStore = cmp.Or(c.DocumentStore, m.DocumentStore)
 	m.loaded = m.loaded || c.Loaded
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {

@@ -20,23 +20,38 @@ import (
 //
 // The marker is written before the catalog names it, and never again by a node. So an empty store cannot pass for the true
 // one, and only an operator, who knows that the former owner is gone or has another copy, can change the owner.
+//
+// A copy of the store has the marker too, so the marker's name includes the store's location. The catalog takes another location
+// only if an operator has put the next marker there. From then on the former store lacks the marker that the catalog names.
 
 const markerPrefix = "owner-"
+
+const shareTheStore = "give all nodes the same --documents, and mount its disk"
 
 func markerOf(store uint64) string { return fmt.Sprintf("%s%016x", markerPrefix, store) }
 
 // checkStore returns an error unless the store is the cluster's. For a removal, the cluster must also be its owner.
 func (s *Service) checkStore(ctx context.Context, forRemoval bool) error {
 	store, err := s.chooseStore(ctx, 0)
-	if err == nil && store == 0 {
-		store, err = s.markStore(ctx)
+	if err != nil {
+		return err
+	}
+	location, err := s.Store.Location(ctx)
+	if err != nil { // It is not wrapped, since a missing folder must not pass for a missing object.
+		return fmt.Errorf("%v: %s", err, shareTheStore)
+	}
+	if store == 0 {
+		store, err = s.markStore(ctx, location)
+	}
+	if err == nil && uint32(store) != location {
+		store, err = s.followMove(ctx, store, location)
 	}
 	if err != nil {
 		return err
 	}
 	marker, err := s.Store.Open(ctx, markerOf(store))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("this is not the cluster's store, since it lacks the file %s: give all nodes the same --documents, and mount its disk", markerOf(store))
+		return fmt.Errorf("this is not the cluster's store, since it lacks the file %s: %s", markerOf(store), shareTheStore)
 	}
 	if err != nil {
 		return err
@@ -50,9 +65,27 @@ func (s *Service) checkStore(ctx context.Context, forRemoval bool) error {
 	return err
 }
 
+// followMove returns the id of a store at this location, if an operator has declared it to be the cluster's.
+func (s *Service) followMove(ctx context.Context, store uint64, location uint32) (uint64, error) {
+	next := api.NextStore(store, location)
+	marker, err := s.Store.Open(ctx, markerOf(next))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("this is not the cluster's store, though it may be a copy: %s. To use a copy instead, which must have been made "+
+			"after the cluster's last upload, copy its file %s to %s", shareTheStore, markerOf(store), markerOf(next))
+	}
+	if err != nil {
+		return 0, err
+	}
+	_ = marker.Close() // Nothing was read.
+	if store, err = s.chooseStore(ctx, next); err == nil && store != next {
+		err = fmt.Errorf("the cluster's store has moved elsewhere: %s", shareTheStore)
+	}
+	return store, err
+}
+
 // markStore proposes this node's store, and returns the one that the catalog has chosen.
-func (s *Service) markStore(ctx context.Context) (store uint64, err error) {
-	proposed := rand.Uint64() | 1
+func (s *Service) markStore(ctx context.Context, location uint32) (store uint64, err error) {
+	proposed := api.NextStore(rand.Uint64()>>1, location)
 	owner := strings.NewReader(s.Cluster() + "\n")
 	if err := s.Store.Put(ctx, markerOf(proposed), io.NewSectionReader(owner, 0, owner.Size())); err != nil {
 		return 0, err

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -30,7 +32,7 @@ func (c *cluster) answer(req *api.Request) *api.Response {
 	defer c.Unlock()
 	switch op := req.Op.(type) {
 	case *api.Request_ChooseStore:
-		if c.store == 0 {
+		if op.ChooseStore.Replaces(c.store) {
 			c.store = op.ChooseStore.Proposed
 		}
 		return &api.Response{Key: c.store}
@@ -116,8 +118,51 @@ func TestANodeWithACopyOfTheStoreAcknowledgesNothingThatOthersLack(t *testing.T)
 	require.Equal(t, api.Code_OK, upload(t, right))
 	copied := t.TempDir()
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
-	code := upload(t, c.node(t, copied))
-	knownissue.Expect(t, "copied-store-passes", "only the copy has", func(t testing.TB) {
-		require.True(t, code != api.Code_OK || read(t, right, c.document) == api.Code_OK, "only the copy has an acknowledged upload")
+	other := c.node(t, copied)
+	require.Equal(t, api.Code_UNAVAILABLE, upload(t, other))
+	require.Equal(t, api.Code_OK, upload(t, right))
+	require.Equal(t, api.Code_UNAVAILABLE, read(t, other, c.document))
+	require.Equal(t, api.Code_OK, other.Delete(t.Context(), "", "", "invoice").Code)
+	require.Equal(t, 1, other.Collect(t.Context(), 1))
+	require.Zero(t, right.Collect(t.Context(), 1))
+}
+
+func TestAMoveOfTheStoreShutsOutTheFormerOne(t *testing.T) {
+	c := &cluster{name: "live"}
+	dirs := []string{t.TempDir(), t.TempDir()}
+	require.Equal(t, api.Code_OK, upload(t, c.node(t, dirs[0])))
+	require.NoError(t, os.CopyFS(dirs[1], os.DirFS(dirs[0])))
+	for range 3 { // There, back, and there again.
+		from, to := c.node(t, dirs[0]), c.node(t, dirs[1])
+		names := regexp.MustCompile(`copy its file (\S+) to (\S+)`).FindStringSubmatch(to.checkStore(t.Context(), false).Error())
+		marker, err := os.ReadFile(filepath.Join(dirs[0], names[1]))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(dirs[1], names[2]), marker, 0o600))
+		require.Equal(t, api.Code_OK, upload(t, to))
+		require.Equal(t, api.Code_UNAVAILABLE, upload(t, from))
+		require.Equal(t, api.Code_UNAVAILABLE, read(t, from, c.document))
+		require.Equal(t, api.Code_OK, read(t, to, c.document))
+		slices.Reverse(dirs)
+	}
+}
+
+// A clone is a copy of a whole disk, which keeps the inode numbers of the original.
+type clone struct {
+	Store
+	original Store
+}
+
+func (c clone) Location(ctx context.Context) (uint32, error) { return c.original.Location(ctx) }
+
+func TestANodeWithACloneOfTheDiskAcknowledgesNothingThatOthersLack(t *testing.T) {
+	c := &cluster{name: "live"}
+	dir, copied := t.TempDir(), t.TempDir()
+	right, other := c.node(t, dir), c.node(t, copied)
+	require.Equal(t, api.Code_OK, upload(t, right))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	other.Store = clone{other.Store, right.Store}
+	code := upload(t, other)
+	knownissue.Expect(t, "cloned-disk-passes", "only the clone has", func(t testing.TB) {
+		require.True(t, code != api.Code_OK || read(t, right, c.document) == api.Code_OK, "only the clone has an acknowledged upload")
 	})
 }

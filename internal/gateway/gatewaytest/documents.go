@@ -30,3 +30,6 @@ func (Store) Remove(context.Context, string) error { return nil }
 func (Store) Open(context.Context, string) (io.ReadCloser, error) {
 	return io.NopCloser(strings.NewReader(content)), nil
 }
+
+// Location implements documents.Store. It is that of the store which Sample names.
+func (Store) Location(context.Context) (uint32, error) { return Key % (1 << 32), nil }

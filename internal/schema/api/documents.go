@@ -38,3 +38,12 @@ func WithStore(ctx context.Context) context.Context { return context.WithValue(c
 
 // HasStore reports whether WithStore has marked a context.
 func HasStore(ctx context.Context) bool { return ctx.Value(storeKey{}) != nil }
+
+// NextStore returns the id that a store of documents has after a move. The lower half of an id is the store's location, and the upper
+// half is random at first and then counts the moves.
+func NextStore(id uint64, location uint32) uint64 { return (id>>32+1)<<32 | uint64(location) }
+
+// Replaces reports whether the proposed store takes the place of the current one, which is zero if there is none.
+func (c *ChooseStore) Replaces(current uint64) bool {
+	return c.Proposed != 0 && (current == 0 || c.Proposed == NextStore(current, uint32(c.Proposed)))
+}

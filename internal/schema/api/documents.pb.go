@@ -516,7 +516,7 @@ func (x *Discard) GetSlot() uint32 {
 	return 0
 }
 
-// ChooseStore is answered with the id of the cluster's store in Response.key. The first id that is proposed stays for good.
+// ChooseStore is answered with the id of the cluster's store in Response.key. The first id that is proposed stays until the store moves.
 type ChooseStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero only asks.

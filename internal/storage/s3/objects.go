@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -42,6 +43,11 @@ func (o Objects) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 // Remove succeeds for a missing object too.
 func (o Objects) Remove(ctx context.Context, name string) error {
 	return o.about(name, o.client.RemoveObject(ctx, o.bucket, o.key(name), minio.RemoveObjectOptions{}))
+}
+
+// Location stands for the endpoint, the bucket and the prefix.
+func (o Objects) Location(context.Context) (uint32, error) {
+	return crc32.ChecksumIEEE([]byte(o.client.EndpointURL().Host + " " + o.String())), nil
 }
 
 func (o Objects) about(name string, err error) error {

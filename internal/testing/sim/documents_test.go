@@ -80,6 +80,8 @@ func TestDocumentsOutlastAFailoverASplitAndARestoreUntilTheirErasure(t *testing.
 		inLife(t, p, 1, backup, func(w *world) {
 			w.clockShift = time.Hour // The first life has taken minutes.
 			w.must(chooseStore(w, 9) == 7, "the restored cluster has another store")
+			moved := api.NextStore(7, 9)
+			w.must(chooseStore(w, moved) == moved && chooseStore(w, api.NextStore(7, 10)) == moved, "the first move of the store has not stayed")
 			w.scan(keys[2])
 			w.scan(keys[2])
 			resumed := w.waitForEvents(keys[2], seen.JournalVersion+1, time.Second)
