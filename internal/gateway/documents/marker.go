@@ -77,7 +77,8 @@ func (s *Service) followMove(ctx context.Context, store uint64, location uint32)
 		return 0, err
 	}
 	_ = marker.Close() // Nothing was read.
-	if store, err = s.chooseStore(ctx, next); err == nil && store != next {
+	store, err = s.chooseStore(ctx, next)
+	if err == nil && store != next {
 		err = fmt.Errorf("the cluster's store has moved elsewhere: %s", shareTheStore)
 	}
 	return store, err

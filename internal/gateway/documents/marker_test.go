@@ -133,7 +133,8 @@ func TestAMoveOfTheStoreShutsOutTheFormerOne(t *testing.T) {
 	require.Equal(t, api.Code_OK, upload(t, c.node(t, dirs[0])))
 	require.NoError(t, os.CopyFS(dirs[1], os.DirFS(dirs[0])))
 	for range 3 { // There, back, and there again.
-		from, to := c.node(t, dirs[0]), c.node(t, dirs[1])
+		from := c.node(t, dirs[0])
+		to := c.node(t, dirs[1])
 		names := regexp.MustCompile(`copy its file (\S+) to (\S+)`).FindStringSubmatch(to.checkStore(t.Context(), false).Error())
 		marker, err := os.ReadFile(filepath.Join(dirs[0], names[1]))
 		require.NoError(t, err)
@@ -156,8 +157,10 @@ func (c clone) Location(ctx context.Context) (uint32, error) { return c.original
 
 func TestANodeWithACloneOfTheDiskAcknowledgesNothingThatOthersLack(t *testing.T) {
 	c := &cluster{name: "live"}
-	dir, copied := t.TempDir(), t.TempDir()
-	right, other := c.node(t, dir), c.node(t, copied)
+	dir := t.TempDir()
+	copied := t.TempDir()
+	right := c.node(t, dir)
+	other := c.node(t, copied)
 	require.Equal(t, api.Code_OK, upload(t, right))
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
 	other.Store = clone{other.Store, right.Store}
