@@ -19,7 +19,10 @@ It fits in the first of a replica's four stored words, which leaves 24 bits for 
 **A second loss,** which the extended model found at seed 2290, and which we did not try on real nodes. X is down. A moves and takes B's testimony, B moves, and B's empty disk confirms A's claim. Both former disks then know of nothing, and go on with X.
 In a group with an arbiter, a replica that does not run yet now drops the testimony of a peer that turns out to have lost its disk.
 
-**What remains.** Parties that move onto copies of their disks at the same time, and return, are [two older copies](2027-01-02-two-older-copies.md). Nobody but the author has read this fix.
+**What remains.** Parties that move onto copies of their disks at the same time, and return, are [two older copies](2027-01-02-two-older-copies.md).
+A review found that this takes no reboot and no restored `--state-dir`, so **it is listed again.** The fix had changed its test to move onto empty disks, and to pause for 2 s after each move.
+With copies of the data folders and no pause, 24 acknowledged starts are still denied. With the pause none is, and on empty disks without it B waits.
+The likely cause, which was not traced, is that C goes down before it has stored the arbiter's new incarnation, while B may rely on the copy as intact.
 
 **Tests.** `TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing` in the simulation, and in the model two planted mistakes and `TestOnlyTheDiskThatTestifiedConfirmsAClaim`.
 `TestAnyPartiesMayReturnToFormerMachines` found nothing in 24,000 seeds. It is weak, since in 2,000 it found one of the two mistakes once, and the other never.

@@ -123,7 +123,7 @@ func TestWipedSeedsOnLoopbackWithoutTheirNotesLookNew(t *testing.T) {
 // While C is down, B commits writes with A on a spare machine. It then moves back, A goes down and C returns.
 func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 	t.Parallel()
-	denials := func(arbiterMovesToo bool) (denied int) {
+	denials := func(arbiterMovesToo, ontoCopies bool) (denied int) {
 		w := simulate(t, planOfThreeAndAnArbiter(1), logs(), func(w *world) {
 			w.open()
 			w.awaitReady()
@@ -133,12 +133,16 @@ func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 			moveToSpare := func(n *node) (moveBack func()) {
 				restart := w.stop(record.Kill, n)
 				former := n.disk.clone()
-				for _, dir := range []string{dataDir, markDir, stateDir} {
-					n.disk.replace(dir, nil)
+				n.disk.replace(markDir, nil)
+				n.disk.replace(stateDir, nil)
+				if !ontoCopies {
+					n.disk.replace(dataDir, nil)
 				}
 				restart()
 				w.must(w.eventually(10*time.Second, n.ready), "%s waits on the spare machine", n)
-				w.sleep(2 * time.Second) // An arbiter is ready before it has had its testimony.
+				if !ontoCopies {
+					w.sleep(2 * time.Second) // An arbiter is ready before it has had its testimony.
+				}
 				return func() { n.disk = former }
 			}
 			w.startWaiters()
@@ -166,6 +170,8 @@ func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 		require.Empty(t, w.failures)
 		return denied
 	}
-	require.Zero(t, denials(false), "the arbiter knows of B's later incarnation")
-	require.Zero(t, denials(true), "B and C know of the arbiter's")
+	require.Zero(t, denials(false, false), "the arbiter knows of B's later incarnation")
+	require.Zero(t, denials(true, false), "B and C know of the arbiter's")
+	denied := denials(true, true)
+	knownissue.Expect(t, "arbiter-on-former-machine", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
 }
