@@ -48,10 +48,15 @@ view alone, without the queue, the network or the gateway. These are means of fi
 
 The last has to read all 9,900 tasks of the highest priority.
 
+## Ranges of text
+
+A filter gives a variable's value as JSON text. Comparing that by its bytes would put 1000 below 900, so numbers are compared as decimals of any
+length, and strings without their escapes. A sort by `value` still goes by the bytes of the JSON, as it did in the releases.
+
 ## What is left
 
 - It has not been timed on real nodes, nor beside the main job.
 - Any other order, such as by `dueDate`, reads every candidate, and gets 413 when that takes too long. So does a second field, if most tasks have one priority.
 - An old entry keeps its shard from using the priorities until that instance has a step, or the view is rebuilt. Nothing starts such a rebuild.
 - [busy-instance-refuses-sort](bugs/2027-01-09-busy-instance-refuses-sort.md) is still open. A shard must still take a changed instance back to the answer's position.
-- `page.before`, comparisons of text, and counts by element and variable are not built.
+- `page.before`, and counts by element and variable are not built.

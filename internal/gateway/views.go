@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -148,15 +149,30 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	switch condition.Operator {
 	case api.Condition_IN, api.Condition_NOT_IN, api.Condition_PRESENT, api.Condition_ABSENT:
 	case api.Condition_LIKE, api.Condition_ABOVE, api.Condition_AT_LEAST, api.Condition_BELOW, api.Condition_AT_MOST:
-		if len(condition.Operands) != 1 || (datatype == api.Text) != (condition.Operator == api.Condition_LIKE) {
-			c.invalid("%s cannot be compared like that: $like takes one text, and $gt, $gte, $lt and $lte one number or time", condition.Field)
-		} else {
+		if len(condition.Operands) != 1 || datatype != api.Text && condition.Operator == api.Condition_LIKE {
+			c.invalid("%s cannot be compared like that: $like takes one text, and $gt, $gte, $lt and $lte one value", condition.Field)
+		} else if condition.Operator == api.Condition_LIKE {
 			c.optional("pattern", condition.Operands[0].Text)
+		} else {
+			c.bound(kind, condition)
 		}
 	default:
 		c.invalid("there is no operator %d", condition.Operator)
 	}
 	c.enumerated(enumerationOf(kind, condition.Field), condition)
+}
+
+// bound checks the operand of a range.
+func (c *check) bound(kind api.Search_Kind, condition *api.Condition) {
+	text := condition.Operands[0].Text
+	c.optional("text to compare with", text)
+	isScalar := json.Valid([]byte(text)) && strings.IndexByte(`"-0123456789`, strings.TrimSpace(text)[0]) >= 0
+	switch {
+	case enumerationOf(kind, condition.Field).used != nil:
+		c.invalid("the values of %s have no order: list them with $in", condition.Field)
+	case (api.FiltersVariables(condition.Field) || condition.Field == api.FieldValue) && !isScalar:
+		c.invalid("a variable cannot be above or below %.40q: give the JSON of a number or a string", text)
+	}
 }
 
 func (c *check) counting(count *api.Count) {

@@ -246,8 +246,7 @@ func comparisonSchema(datatype api.Datatype) dict {
 	properties := dict{"$eq": one, "$neq": one, "$in": many, "$notIn": many, "$exists": datatypes[api.Truth].schema}
 	if datatype == api.Text {
 		properties["$like"] = one
-	} else {
-		maps.Copy(properties, dict{"$gt": one, "$gte": one, "$lt": one, "$lte": one})
 	}
+	maps.Copy(properties, dict{"$gt": one, "$gte": one, "$lt": one, "$lte": one})
 	return dict{"oneOf": []dict{one, {"type": "object", "properties": properties, "additionalProperties": false}}}
 }

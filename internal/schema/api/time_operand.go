@@ -11,3 +11,8 @@ func (o Condition_Operator) Bound(t time.Time) *Operand {
 	}
 	return &Operand{Number: millis}
 }
+
+// IsRange reports whether an operator admits the values on one side of its operand.
+func (o Condition_Operator) IsRange() bool {
+	return o == Condition_ABOVE || o == Condition_AT_LEAST || o == Condition_BELOW || o == Condition_AT_MOST
+}

@@ -32,6 +32,8 @@ type textMatcher struct {
 	// initials has the first byte of each text.
 	initials [256]bool
 	scope    *scopeIndex
+	// bound is the operand of a range of a variable's values.
+	bound *scalar
 }
 
 // NewFilter takes conditions that the gateway has checked. Nothing limits the filter's cost, so it is
@@ -126,6 +128,8 @@ func (c Condition) Texts(values ...string) Verdict {
 			return false
 		case c.Operator == api.Condition_LIKE:
 			return c.isLike(text)
+		case c.Operator.IsRange():
+			return c.admitsOrder(strings.Compare(text, c.Operands[0].Text))
 		}
 		return c.existential() || c.isOperand(text)
 	}))
@@ -134,6 +138,9 @@ func (c Condition) Texts(values ...string) Verdict {
 // Values judges a variable by its values, which are JSON as some client spelled it. It compares their canonical
 // spellings. The gateway has given the operands theirs.
 func (c Condition) Values(values ...[]byte) Verdict {
+	if c.Operator.IsRange() {
+		return c.valuesInRange(values)
+	}
 	texts := make([]string, len(values))
 	for i, value := range values {
 		if c.needsCanonical(value) {
