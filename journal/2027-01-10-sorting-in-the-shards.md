@@ -31,7 +31,7 @@ The first two were weighed on paper only. The cursor no longer forgets the items
 
 ## Priorities in the index
 
-Reading a million tasks takes tens of seconds. So an entry has a term for the priority of each open task. Once the page is full, the search
+Reading a million tasks takes seconds. So an entry has a term for the priority of each open task. Once the page is full, the search
 reads only the instances with a better one. An instance without user tasks gains no term.
 
 A new format of the index would have made every shard rebuild its view at the upgrade, and answer no search meanwhile. Instead, an entry has
@@ -48,6 +48,16 @@ view alone, without the queue, the network or the gateway. These are means of fi
 
 The last has to read all 9,900 tasks of the highest priority.
 
+Three real nodes then shared four busy cores with their client. They had three shards and 100,000 instances with ten tasks each. This is one run, through the REST API.
+
+| the first ten of a million open tasks | searches | median | slowest |
+|---|---|---|---|
+| by priority | 21 | 7.0 ms | 24 ms |
+| of their candidate group, by priority | 21 | 5.4 ms | 37 ms |
+| the same, beside 2,800 starts a second of an empty process | 21 | 18 ms | 29 ms |
+| by priority and then creation date | 3 | 252 ms | 323 ms |
+| by name and then priority, which reads all | 1 | 1.8 s | |
+
 ## Ranges of text
 
 A filter gives a variable's value as JSON text. Comparing that by its bytes would put 1000 below 900, so numbers are compared as decimals of any
@@ -55,7 +65,7 @@ length, and strings without their escapes. A sort by `value` still goes by the b
 
 ## What is left
 
-- It has not been timed on real nodes, nor beside the main job.
+- It has not been timed beside the main job, and the cost of the new terms to steps of user tasks has not been measured.
 - Any other order, such as by `dueDate`, reads every candidate, and gets 413 when that takes too long. So does a second field, if most tasks have one priority.
 - An old entry keeps its shard from using the priorities until that instance has a step, or the view is rebuilt. Nothing starts such a rebuild.
 - [busy-instance-refuses-sort](bugs/2027-01-09-busy-instance-refuses-sort.md) is still open. A shard must still take a changed instance back to the answer's position.
