@@ -53,7 +53,7 @@ func TestStockClientsAcceptEveryKindOfReply(t *testing.T) {
 }
 
 // newerThanTheClient matches the operations that Camunda's 8.9 document does not have.
-var newerThanTheClient = regexp.MustCompile(`^GET /v2/forms/|^POST /v2/jobs/batch-update$|^POST /v2/process-.*/(suspension|resumption)$`)
+var newerThanTheClient = regexp.MustCompile(`^GET /v2/forms/|/wait-states|^POST /v2/jobs/batch-update$|^POST /v2/process-.*/(suspension|resumption)$`)
 
 // hasCamundasReply reports whether an operation answers with a body that Camunda's document describes.
 func hasCamundasReply(pattern string, operation any) bool {

@@ -57,6 +57,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useViewRoutes(d, definition.ProcessDefinitionKey)
 	require.Empty(t, answer[rest.RunStatistics](d, post(object{"processDefinitionId": "unknown"}, "/api/v1/statistics")).Groups)
 	require.NotEmpty(t, read[rest.Explanation](d, "/api/v1/why?id=%d", key).Findings)
+	useWaitStateRoutes(d, key)
 	useJobRoutes(d, key)
 	useEventRoutes(d, key, o)
 	d.must(post(object{"elementId": d.waitOf(key, "TIMER").ElementID, "dueAt": "2999-01-01T00:00:00Z"}, "/api/v1/instances/%d/timers", key))
@@ -78,6 +79,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useHistoryRoutes(d)
 	useConditionalRoute(d)
 	useTenantRoutes(d)
+	useClusterVariableRoutes(d)
 	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID
 	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }
@@ -138,7 +140,26 @@ func useJobLimitRoutes(d endpoint) {
 	require.Equal(d.t, "UPDATE_JOB", answer[rest.BatchCreated](d, update).BatchOperationType)
 }
 
+func useWaitStateRoutes(d endpoint, key rest.Key) {
+	element := `"elementId":"` + d.waitOf(key, "JOB").ElementID + `"`
+	search := post(object{"filter": object{"processInstanceKey": key}}, "/v2/element-instances/wait-states/search")
+	require.Contains(d.t, d.must(search).body, element)
+	require.Contains(d.t, d.must(get("/v2/process-instances/%d/statistics/wait-states", key)).body, element)
+}
+
+func useClusterVariableRoutes(d endpoint) {
+	for _, scope := range []string{"/v2/cluster-variables/global", "/v2/cluster-variables/tenants/acme"} {
+		d.must(post(object{"name": "port", "value": "Oslo"}, "%s", scope))
+		d.must(write("PUT", object{"value": "Bergen"}, "%s/port", scope))
+		require.Equal(d.t, `"Bergen"`, read[rest.ClusterVariable](d, "%s/port", scope).Value)
+		require.Contains(d.t, d.must(post(nil, "/v2/cluster-variables/search")).body, "Bergen")
+		d.must(write("DELETE", nil, "%s/port", scope))
+		require.Equal(d.t, 404, d.send(get("%s/port", scope)).status)
+	}
+}
+
 func useNodeRoutes(d endpoint) {
+	d.must(get("/cluster/v2/status"))
 	for path, want := range map[string]string{
 		"/": "Millrace", "/healthz": "alive", "/readyz": "ready", "/openapi.json": `"openapi":"3.1.0"`,
 		"/metrics": `millrace_request_seconds_count{operation="start"}`, "/debug/pprof/": "goroutine",

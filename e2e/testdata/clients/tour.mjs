@@ -23,6 +23,12 @@ const { documentId, contentHash } = await uploader.createDocument({ file: new Fi
 assert.equal(await client.getDocument({ documentId, contentHash }), "three crates");
 
 assert.equal((await client.createTenant({ tenantId: "acme", name: "Acme" })).name, "Acme");
+for (const [scope, variable] of [["Global", { name: "port" }], ["Tenant", { tenantId: "acme", name: "port" }]]) {
+  await client[`create${scope}ClusterVariable`]({ ...variable, value: { city: "Oslo" } });
+  await client[`update${scope}ClusterVariable`]({ ...variable, value: { city: "Bergen" } });
+  assert.match((await client[`get${scope}ClusterVariable`](variable, atOnce)).value, /Bergen/);
+}
+assert.equal((await search("searchClusterVariables", { name: "port" })).length, 2);
 assert.equal((await client.updateTenant({ tenantId: "acme", name: "Acme Ltd", description: "Anvils" })).description, "Anvils");
 assert.equal((await client.getTenant({ tenantId: "acme" }, atOnce)).name, "Acme Ltd");
 assert.equal((await search("searchTenants", {})).length, 2);
