@@ -28,6 +28,7 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 		return
 	}
 	op.WithoutChildren = false
+	op.RoutedBy = 0
 	filter := search.NewFilter(op.Conditions)
 	slots, mayMissChildren := slotsOf(filter, m.Salt)
 	_, byRoot := filter.Listed(api.FieldRootKey)
@@ -40,6 +41,9 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 	}
 	first := proto.CloneOf(op)
 	first.WithoutChildren = mayMissChildren
+	if mayMissChildren && !byRoot {
+		first.RoutedBy = m.Stamp()
+	}
 	f.searchShards(first, slots, false, func(response *api.Response) {
 		page := response.GetFound()
 		if page.GetMayHaveChildren() {

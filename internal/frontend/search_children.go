@@ -23,6 +23,9 @@ func mayMatchNamedChildren(m *catalog.Map, conditions []*api.Condition) bool {
 		if filter.Judge(factsOfTenant(tenant)) == search.Fails {
 			continue
 		}
+		if processes[0] == catalog.AnyProcess(tenant) {
+			return true
+		}
 		if slices.ContainsFunc(processes, func(id string) bool { return filter.Judge(factsOfProcess(m, id, meter)) != search.Fails }) {
 			return true
 		}

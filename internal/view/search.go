@@ -567,6 +567,9 @@ func (s *Search) Found() *api.Found {
 	if s.req.WithoutChildren && (!s.lookUp || len(s.instances) > 0) {
 		s.found.MayHaveChildren = true // Some have not been looked at.
 	}
+	if s.req.RoutedBy != 0 && s.req.RoutedBy < s.view.shard.ProcessSettings().GetNamedChildrenStamp() {
+		s.found.MayHaveChildren = true // The node that asks has missed a call that names its child.
+	}
 	if !s.over() {
 		s.found.Next = s.frontier()
 	}

@@ -70,7 +70,7 @@ func (m *Map) beginEra(era uint32, version uint64) {
 	m.era = era
 	settings := &record.ProcessSettings{
 		Version: m.stamp(version), Suspended: m.processSettings.GetSuspended(), Held: m.processSettings.GetHeld(),
-		ClusterVariables: m.processSettings.GetClusterVariables(),
+		ClusterVariables: m.processSettings.GetClusterVariables(), NamedChildrenStamp: m.processSettings.GetNamedChildrenStamp(),
 	}
 	for _, index := range m.processSettings.GetIndexes() {
 		settings.Indexes = append(settings.Indexes, &record.VariableIndex{ProcessId: index.ProcessId, Variable: index.Variable, Since: settings.Version})

@@ -141,6 +141,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 				reply.Status = wire.Reply_NOT_YET
 			} else if response.GetDeployment() != nil {
 				reply.Ack = &record.Ack{Rollout: m.current.rolloutOf(&cmd)}
+			} else if response.Detail == awaitsShards {
+				reply.Ack = &record.Ack{Rollout: m.current.rolloutToAll()}
 			}
 			replies[i](reply)
 		}
@@ -217,6 +219,9 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 	}
 	if refusal := m.current.refusalOfVersions(cmd); refusal != nil {
 		return nil, refusal
+	}
+	if !m.prepareNamedChildren(cmd) {
+		return nil, api.Failure(api.Code_UNAVAILABLE, awaitsShards)
 	}
 	return m.addVersions(cmd.Deploy, change), nil
 }

@@ -19,7 +19,7 @@ const (
 )
 
 func changesProcessSettings(c *record.Change) bool {
-	return len(c.Suspended) > 0 || len(c.Resumed) > 0 || c.Index != nil || c.ClusterVariable != nil
+	return len(c.Suspended) > 0 || len(c.Resumed) > 0 || c.Index != nil || c.ClusterVariable != nil || len(c.NamedChildren) > 0
 }
 
 // applyProcessSettings replaces the settings, which earlier maps share.
@@ -35,6 +35,11 @@ func (m *Map) applyProcessSettings(c *record.Change, stamp uint64) {
 	}
 	m.processSettings = &record.ProcessSettings{
 		Version: stamp, Suspended: suspended, Indexes: indexes, Held: m.heldAfter(c, suspended), ClusterVariables: m.clusterVariablesAfter(c.ClusterVariable),
+		NamedChildrenStamp: m.processSettings.GetNamedChildrenStamp(),
+	}
+	if len(c.NamedChildren) > 0 {
+		m.addNamedChildren(c.NamedChildren)
+		m.processSettings.NamedChildrenStamp = stamp
 	}
 	m.startEventsVersion = stamp
 }

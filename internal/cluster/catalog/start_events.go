@@ -71,9 +71,13 @@ func sortedSet(names []string) []string {
 // rolloutOf returns the rollout that the answer to a command must wait for, or nil.
 func (m *Map) rolloutOf(cmd *record.CatalogCommand) *record.Rollout {
 	if cmd.Suspend != nil || cmd.Index != nil || cmd.ClusterVariable != nil || cmd.Settings != nil || m.unreachedEra != 0 && !cmd.Backup {
-		return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
+		return m.rolloutToAll()
 	}
 	return m.rolloutFor(m.processesIn(cmd.Deploy, cmd.Delete))
+}
+
+func (m *Map) rolloutToAll() *record.Rollout {
+	return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 }
 
 // rolloutFor says which shards must have m's start events before a deployment or deletion of some
@@ -86,7 +90,7 @@ func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	for _, id := range processIDs {
 		for _, d := range m.versions[id] {
 			if len(d.MessageStarts) > 0 || len(m.startingNamesCaughtBy(d.Deployed)) > 0 {
-				return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
+				return m.rolloutToAll()
 			}
 			for _, name := range d.SignalStarts {
 				rollout.Slots = append(rollout.Slots, keys.SlotOf(m.Salt, name))

@@ -100,6 +100,8 @@ type Change struct {
 	ClusterVariable *api.SetClusterVariable `protobuf:"bytes,470,opt,name=cluster_variable,json=clusterVariable,proto3" json:"cluster_variable,omitempty"`
 	// The id of the store of documents; see gateway/documents/marker.go.
 	DocumentStore uint64 `protobuf:"fixed64,425,opt,name=document_store,json=documentStore,proto3" json:"document_store,omitempty"`
+	// Processes that a coming deployment lets have another business id than their root. See catalog/named_children.go.
+	NamedChildren []string `protobuf:"bytes,426,rep,name=named_children,json=namedChildren,proto3" json:"named_children,omitempty"`
 	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
 	LoggedAt int64  `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -287,6 +289,13 @@ func (x *Change) GetDocumentStore() uint64 {
 		return x.DocumentStore
 	}
 	return 0
+}
+
+func (x *Change) GetNamedChildren() []string {
+	if x != nil {
+		return x.NamedChildren
+	}
+	return nil
 }
 
 func (x *Change) GetLoggedAt() int64 {
@@ -1544,7 +1553,9 @@ type CatalogCommand struct {
 	AcceptRepeats bool `protobuf:"varint,300,opt,name=accept_repeats,json=acceptRepeats,proto3" json:"accept_repeats,omitempty"`
 	// With deploy or delete: those of the same processes' definitions that were stored without any.
 	EarlierIdentities []*Identities `protobuf:"bytes,301,rep,name=earlier_identities,json=earlierIdentities,proto3" json:"earlier_identities,omitempty"`
-	Backup            bool          `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	// With deploy: a stamp that all shards have logged. See catalog/named_children.go.
+	RolledOut uint64 `protobuf:"varint,302,opt,name=rolled_out,json=rolledOut,proto3" json:"rolled_out,omitempty"`
+	Backup    bool   `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	// With backup: the highest stamp of a backup that the sender has heard of. The new backup gets a higher one.
 	BackupAfter uint64 `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
 	// With backup: see Change.
@@ -1665,6 +1676,13 @@ func (x *CatalogCommand) GetEarlierIdentities() []*Identities {
 		return x.EarlierIdentities
 	}
 	return nil
+}
+
+func (x *CatalogCommand) GetRolledOut() uint64 {
+	if x != nil {
+		return x.RolledOut
+	}
+	return 0
 }
 
 func (x *CatalogCommand) GetBackup() bool {
@@ -2121,7 +2139,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xea\v\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\x92\f\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -2139,7 +2157,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x123\n" +
 	"\tjob_limit\x18\xa4\x03 \x01(\v2\x15.millrace.v1.JobLimitR\bjobLimit\x12K\n" +
 	"\x10cluster_variable\x18\xd6\x03 \x01(\v2\x1f.millrace.v1.SetClusterVariableR\x0fclusterVariable\x12&\n" +
-	"\x0edocument_store\x18\xa9\x03 \x01(\x06R\rdocumentStore\x12\x1b\n" +
+	"\x0edocument_store\x18\xa9\x03 \x01(\x06R\rdocumentStore\x12&\n" +
+	"\x0enamed_children\x18\xaa\x03 \x03(\tR\rnamedChildren\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
@@ -2275,7 +2294,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tselection\x18\x03 \x01(\x06R\tselection\"\xe6\v\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\x86\f\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -2285,7 +2304,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
 	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12&\n" +
 	"\x0eaccept_repeats\x18\xac\x02 \x01(\bR\racceptRepeats\x12N\n" +
-	"\x12earlier_identities\x18\xad\x02 \x03(\v2\x1e.millrace.record.v1.IdentitiesR\x11earlierIdentities\x12\x16\n" +
+	"\x12earlier_identities\x18\xad\x02 \x03(\v2\x1e.millrace.record.v1.IdentitiesR\x11earlierIdentities\x12\x1e\n" +
+	"\n" +
+	"rolled_out\x18\xae\x02 \x01(\x04R\trolledOut\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
 	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x12\"\n" +
 	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +

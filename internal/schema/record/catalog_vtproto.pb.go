@@ -84,6 +84,17 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if len(m.NamedChildren) > 0 {
+		for iNdEx := len(m.NamedChildren) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NamedChildren[iNdEx])
+			copy(dAtA[i:], m.NamedChildren[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NamedChildren[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.DocumentStore != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DocumentStore))
@@ -1622,6 +1633,13 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.RolledOut != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RolledOut))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.EarlierIdentities) > 0 {
 		for iNdEx := len(m.EarlierIdentities) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EarlierIdentities[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2324,6 +2342,12 @@ func (m *Change) SizeVT() (n int) {
 	if m.DocumentStore != 0 {
 		n += 10
 	}
+	if len(m.NamedChildren) > 0 {
+		for _, s := range m.NamedChildren {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.LostArbiters) > 0 {
 		l = 0
 		for _, e := range m.LostArbiters {
@@ -2870,6 +2894,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RolledOut != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RolledOut))
 	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
@@ -4135,6 +4162,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DocumentStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 426:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedChildren", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NamedChildren = append(m.NamedChildren, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 440:
 			if wireType == 0 {
 				var v uint64
@@ -7707,6 +7766,25 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RolledOut", wireType)
+			}
+			m.RolledOut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RolledOut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)

@@ -126,8 +126,10 @@ type ProcessSettings struct {
 	Held []*HeldElements `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	// In order of owner and name.
 	ClusterVariables []*api.ClusterVariable `protobuf:"bytes,5,rep,name=cluster_variables,json=clusterVariables,proto3" json:"cluster_variables,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stamp of the last change with named_children.
+	NamedChildrenStamp uint64 `protobuf:"varint,6,opt,name=named_children_stamp,json=namedChildrenStamp,proto3" json:"named_children_stamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProcessSettings) Reset() {
@@ -193,6 +195,13 @@ func (x *ProcessSettings) GetClusterVariables() []*api.ClusterVariable {
 		return x.ClusterVariables
 	}
 	return nil
+}
+
+func (x *ProcessSettings) GetNamedChildrenStamp() uint64 {
+	if x != nil {
+		return x.NamedChildrenStamp
+	}
+	return 0
 }
 
 // HeldElements has the ids of the elements that no token of a suspended definition's new instances enters.
@@ -937,13 +946,14 @@ const file_millrace_record_v1_start_proto_rawDesc = "" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12#\n" +
 	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\x12O\n" +
 	"\x10process_settings\x18\xaa\x01 \x01(\v2#.millrace.record.v1.ProcessSettingsR\x0fprocessSettings\x129\n" +
-	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\x87\x02\n" +
+	"\bsettings\x18\xfc\x02 \x01(\v2\x1c.millrace.record.v1.SettingsR\bsettings\"\xb9\x02\n" +
 	"\x0fProcessSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x03(\x04R\tsuspended\x12;\n" +
 	"\aindexes\x18\x03 \x03(\v2!.millrace.record.v1.VariableIndexR\aindexes\x124\n" +
 	"\x04held\x18\x04 \x03(\v2 .millrace.record.v1.HeldElementsR\x04held\x12I\n" +
-	"\x11cluster_variables\x18\x05 \x03(\v2\x1c.millrace.v1.ClusterVariableR\x10clusterVariables\"O\n" +
+	"\x11cluster_variables\x18\x05 \x03(\v2\x1c.millrace.v1.ClusterVariableR\x10clusterVariables\x120\n" +
+	"\x14named_children_stamp\x18\x06 \x01(\x04R\x12namedChildrenStamp\"O\n" +
 	"\fHeldElements\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\x04R\n" +

@@ -139,6 +139,11 @@ func (m *ProcessSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamedChildrenStamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedChildrenStamp))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.ClusterVariables) > 0 {
 		for iNdEx := len(m.ClusterVariables) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ClusterVariables[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -950,6 +955,9 @@ func (m *ProcessSettings) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NamedChildrenStamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedChildrenStamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1662,6 +1670,25 @@ func (m *ProcessSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedChildrenStamp", wireType)
+			}
+			m.NamedChildrenStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedChildrenStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,6 +56,10 @@ func TestASearchByBusinessIDAsksAllShardsOnlyIfItCanMatchANamedChild(t *testing.
 
 		deploy("acme", "stamp", "start -> c\nc: callActivity; call =next")
 		expect(allShards, 0, "acme", process("invoice"))
+		announced := w.catalog().StartEventsVersion()
+		deploy("acme", "later", leaf)
+		w.must(w.catalog().StartEventsVersion() == announced, "a process that a computed call may reach has needed a rollout")
+		expect(allShards, 0, "acme", process("later"))
 		expect(oneShard, 0, api.DefaultTenant)
 	})
 	require.Empty(t, w.failures)
