@@ -32,7 +32,7 @@ A shard stores only that number, among its process settings. The list of process
 
 ## The price
 
-- A deployment that adds a process to the list needs every shard, and gets 503 while one is down. It counts against the node's room for deployments while it waits.
+- A deployment that adds a process to the list needs every shard, and gets 503 while one is down. Such deployments wait in a room of their own. At first they kept their place among the others, which brought back [an earlier bug](bugs/2027-01-09-waiting-deployments-refuse-others.md), whose test now has this case too.
   Further versions with the same calls need no shard. Nor does any later deployment of a tenant once a computed call stands for all its processes.
 - A node that has missed such a change asks all shards for any business id, of any tenant, until it catches up.
 - A refused deployment leaves its processes in the list, which only widens searches.
@@ -42,6 +42,7 @@ A shard stores only that number, among its process settings. The list of process
 Both simulations pass. The second also shows that a cut-off shard still answers a search alone, and that a plain deployment still succeeds.
 The revision of the rules is 23, and the fixed log is renewed.
 
-These were not run: the whole simulation, the tests on real nodes other than the fixed log, and `make lint`.
+These pass too: `make lint`, the tests of the packages `catalog`, `frontend`, `view` and `millracetest`, and the simulations whose names mention deployments or suspension.
+These were not run: the rest of the simulation, the tests of other packages, and those on real nodes other than the fixed log.
 A test of the catalog interleaves such deployments. None has one beside a split, a restore or a loss in the catalog.
 Backups of earlier development builds of cluster version 4 lack the new change, so after their restore a search misses the named children of the calls that they have. No release has such calls.

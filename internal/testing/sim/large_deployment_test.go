@@ -36,13 +36,15 @@ func TestDeploymentsThatWaitForADeadShardKeepNoOthersOut(t *testing.T) {
 		resource.Content = append(resource.Content, strings.Repeat(" ", 2200<<10)...)
 		return deploymentOf(resource)
 	}
-	withDoomedCell(t, "", func(d doomedCell) {
-		defer d.stopAll(record.Kill, d.cell...)()
-		d.meanwhile(time.Millisecond, func() {
-			d.mustAnswerWithin(8*time.Second, d.outsiders[0], large("waits", "start: startEvent; message other\nstart -> end"), api.Code_UNKNOWN)
+	waitWith := func(sketch string, code api.Code) {
+		withDoomedCell(t, "", func(d doomedCell) {
+			defer d.stopAll(record.Kill, d.cell...)()
+			d.meanwhile(time.Millisecond, func() { d.mustAnswerWithin(8*time.Second, d.outsiders[0], large("waits", sketch), code) })
+			d.sleep(2 * time.Second)
+			d.mustAnswerWithin(5*time.Second, d.outsiders[0], large("plain", "start -> end"), api.Code_OK)
+			d.sleep(6 * time.Second)
 		})
-		d.sleep(2 * time.Second)
-		d.mustAnswerWithin(5*time.Second, d.outsiders[0], large("plain", "start -> end"), api.Code_OK)
-		d.sleep(6 * time.Second)
-	})
+	}
+	waitWith("start: startEvent; message other\nstart -> end", api.Code_UNKNOWN)
+	waitWith("start -> c\nc: callActivity; call customs businessId P-7", api.Code_UNAVAILABLE)
 }
