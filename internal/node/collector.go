@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"github.com/millrace-io/millrace/internal/platform/knob"
 	"maps"
 	"math"
 	"slices"
@@ -97,6 +98,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for id, busy := range c.system.ControlBusy() {
 		s.with("lane", strconv.Itoa(id)).counter("lane_busy_seconds_total", "Time for which the loop of a lane has had work. One that nears a second a second is the node's limit.", busy.Seconds())
 	}
+	for name, m := range knob.All {
+		s.counter("k_"+name+"_n", "", float64(m.N.Load()))
+		s.counter("k_"+name+"_sum", "", float64(m.Sum.Load()))
+	}
+	s.gauge("k_last_end", "", float64(knob.LastEnd.Load()))
 	s.timings("all", h.Timings.All)
 	s.timings("slow", h.Timings.Slow)
 	s.counter("trunk_frames_sent_total", "Frames that the control loop has sent to other control loops. Their number does not depend on the lanes.", float64(h.Traffic.TrunkFrames))

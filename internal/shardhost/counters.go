@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,12 @@ func (c *Counters) add(t *shard.Tally) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tally.Add(t)
+	for _, fired := range t.Timers {
+		if fired > 0 {
+			knob.LastEnd.Store(time.Now().UnixMilli())
+			break
+		}
+	}
 }
 
 // Tally returns the sum since the node started.

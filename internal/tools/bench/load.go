@@ -93,13 +93,16 @@ func (r *run) loadPopulation() *LoadReport {
 			left = slices.Concat(left, []span{storm, subscribers})
 			spans = slices.Concat(spans, []span{storm, subscribers})
 		}
+		r.say("MARK began %d", time.Now().UnixMilli())
 		r.startAll(offClock, left)
+		r.say("MARK started %d", time.Now().UnixMilli())
 		if before[shipmentProcess].Started > 0 {
 			r.repeatMessages(before[shipmentProcess], forCustoms, onTimers)
 		}
 		decided(r, func() totals { return r.awaitLoaded(before, spans) })
 	})
 
+	r.say("MARK loaded %d", time.Now().UnixMilli())
 	report := &LoadReport{Population: r.cfg.Population, Nodes: len(r.servers.all), Generators: r.cfg.Generators, Seconds: round(time.Since(began).Seconds())}
 	report.Residents, _ = r.residents()
 	report.Nights = nights

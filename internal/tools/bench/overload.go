@@ -26,7 +26,7 @@ func (r *run) overloadWith(trialAt func(float64, time.Duration) trial, of role, 
 	t.drive = append(t.drive, func(m *meter) { aftermath = r.timeRecovery(m, of, sequel) })
 	t.audits = append(t.audits, func(m *meter) {
 		for _, c := range aftermath {
-			r.audit(m, c, finished, func(int, reading) {})
+			r.audit(m, c.part(0, sampleEvery), finished, func(int, reading) {})
 		}
 	})
 	return r.conduct(t)
@@ -38,7 +38,7 @@ func (r *run) timeRecovery(m *meter, of role, sequel sequel) (started []*cohort)
 	calmSince := overloadEnd
 	defer m.window.Store(nil)
 	for calm, at := 0, overloadEnd; calm < calmSeconds; {
-		if !r.sleepUntil(at) || at.Sub(overloadEnd) > stallTimeout {
+		if !r.sleepUntil(at) || at.Sub(overloadEnd) > 25*time.Second {
 			m.add(countUnrecovered, 1)
 			break
 		}

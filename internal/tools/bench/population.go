@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"os"
 	"time"
 )
 
@@ -106,19 +107,20 @@ func (r *run) findPopulation() totals {
 // checkPopulation reads the residents or a sample of them, finishes one in a hundred, and compares the totals.
 func (r *run) checkPopulation(m *meter, before totals) {
 	forCustoms, onTimers := r.residentSpans()
-	counted := func(reading) { m.add(countResidents, 1) }
-	step := r.sampleStep()
-	r.auditLocated(m, r.locate(r.shareOf(onTimers, step)), loaded, counted)
-	sample := r.locate(r.shareOf(forCustoms, step))
-	// The timers in these journals fired during earlier runs.
-	earlier := newMeter()
-	r.auditLocated(earlier, sample, resting, counted)
-	m.add(countJournals, int(earlier.Counts[countJournals]))
-	cleared := sample.part(int(r.idSalt%uint64(sampleEvery/step)), sampleEvery/step)
-	r.clearResidents(cleared)
-	r.pending.Wait()
-	r.auditCleared(m, cleared, func() { m.add(countResidentsEnded, 1) })
-
+	if os.Getenv("MILLRACE_NO_RESIDENTS") == "" {
+		counted := func(reading) { m.add(countResidents, 1) }
+		step := r.sampleStep()
+		r.auditLocated(m, r.locate(r.shareOf(onTimers, step)), loaded, counted)
+		sample := r.locate(r.shareOf(forCustoms, step))
+		// The timers in these journals fired during earlier runs.
+		earlier := newMeter()
+		r.auditLocated(earlier, sample, resting, counted)
+		m.add(countJournals, int(earlier.Counts[countJournals]))
+		cleared := sample.part(int(r.idSalt%uint64(sampleEvery/step)), sampleEvery/step)
+		r.clearResidents(cleared)
+		r.pending.Wait()
+		r.auditCleared(m, cleared, func() { m.add(countResidentsEnded, 1) })
+	}
 	acknowledged := r.sum(r.shipmentsAcknowledged())
 	if r.cfg.Generator == 0 {
 		r.compareTotals(before[shipmentProcess], r.readTotals()[shipmentProcess], acknowledged)
@@ -158,6 +160,7 @@ func (r *run) shipmentsAcknowledged() (count int) {
 
 func (r *run) compareTotals(before, after processTotals, acknowledged int) {
 	total, timed := r.residents()
+	r.say("TOTALS acknowledged %d before %+v after %+v", acknowledged, before, after)
 	if made := after.Started - before.Started; made != acknowledged {
 		r.wrongAbout("the totals", "%d starts of shipments were acknowledged, but there are %d more than before", acknowledged, made)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
@@ -55,7 +56,7 @@ type gauge struct {
 // gauges looks at every node at once. It is empty for all generators but the
 // first. The gauge of a node that does not answer is zero.
 func (r *run) gauges() []gauge {
-	if r.cfg.Generator > 0 {
+	if r.cfg.Generator > 0 || os.Getenv("MILLRACE_SECONDS") != "" {
 		return nil
 	}
 	all := make([]gauge, len(r.servers.all))
