@@ -8,7 +8,7 @@ a row. A round of mending case by case had taken the known issues from 35 to 48.
 was acted on as it arrived, even in the middle of another's work, so the interpreter predicted that work and undid wrong
 predictions. And the waiting was on the side that knows least: a mailbox cannot know which shard has opened a wait.
 
-[The architecture](../docs/architecture.md#call-trees-reply-barriers-and-time) has the five rules that replace this. They come from a
+[The architecture](../internal/shard/README.md#call-trees-reply-barriers-and-time) has the five rules that replace this. They come from a
 design that an executable model had checked. This entry records where the engine departs from that design, and why. The
 interpreter, signals and calls have entries of their own.
 
