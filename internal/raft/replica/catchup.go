@@ -197,12 +197,13 @@ func (rn *raftNode) trimRepeatedProbe(m *raftpb.Message, later []*raftpb.Message
 	if !isRepeat || size <= smallAppend {
 		return
 	}
-	// Raft may have had its answer since it made the message. It has then made another, or needs none.
+	// Raft may have had its answer since it made the message. It has then made another, or needs none, or still
+	// counts these entries as unsent because the pace has held them back, and will send them after the next tick.
 	needless := slices.ContainsFunc(later, func(next *raftpb.Message) bool {
 		return next.GetType() == raftpb.MsgApp && next.GetTo() == m.GetTo() && next.GetIndex() == m.GetIndex() && len(next.Entries) > 0
 	})
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		needless = needless || id == m.GetTo() && (p.State == tracker.StateProbe || p.Match >= first)
+		needless = needless || id == m.GetTo() && (p.State == tracker.StateProbe || p.Match >= first || p.Next <= first)
 	})
 	if needless {
 		m.Entries = nil

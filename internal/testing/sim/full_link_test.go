@@ -73,22 +73,13 @@ func bytesForALargeStart(t *testing.T, seed uint64, isLost bool) (carried int) {
 	return carried
 }
 
-// sendsTwice is a seed that shows the known issue lost-entry-sent-twice. About one in ten does.
-const sendsTwice = 1000000002
-
 // The follower answers several heartbeats while the entry is on its way for the second time.
 func TestALargeEntryThatWasLostIsSentAgainOnce(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		carried := bytesForALargeStart(t, seed, true)
 		require.Greater(t, carried, largeStart)
-		limit := bytesForALargeStart(t, seed, false) + largeStart/2
-		if seed != sendsTwice {
-			require.Less(t, carried, limit)
-			return
-		}
-		require.Less(t, carried, limit+largeStart, knownissue.Worse)
-		knownissue.Expect(t, "lost-entry-sent-twice", "is not less than", func(t testing.TB) { require.Less(t, carried, limit) })
+		require.Less(t, carried, bytesForALargeStart(t, seed, false)+largeStart/2)
 	})
 }
 
