@@ -1,7 +1,7 @@
 # Keeping the slowest machines from deciding
 
 Date: 2027-01-10
-Status: current. Nothing here has run on separate machines yet.
+Status: current, except that `--weigh-every` is [off again](#the-default-on-review)
 
 [On 400 machines](runs/2027-01-10-where-the-time-goes-on-400.md), the slowest cell set the capacity, and the slowest follower ran entries instead of taking write sets, and fell 47 s behind.
 
@@ -70,6 +70,13 @@ Six local nodes shared three cores by stop and continue signals. Two had 15% of 
 | Measured at the founding | 0, 0, 0 | 4.0, 28, 2.8 |
 
 An earlier pair, with 20% for the slow nodes, refused 7.8 and 0.9% at 4,000, and 2.8 and 8.1% at 6,500. So the rate without refusals rises, and nothing is gained once all machines are full.
+
+## The default, on review
+
+One flag had turned on two things with different evidence. The trial at the founding gained in the simulation, ended the refusals at 4,000 a second on local processes, and [ran on 400 machines](runs/2027-01-10-the-400-again.md).
+The later weighing [lost three of four comparisons](2027-01-10-weighed-cells.md) on local processes, and that run on 400 machines was too short for it. It also splits shards for good, and copies while the cluster is busy.
+
+So the trial stays on between machines, as `--weigh-on-join`, and `--weigh-every` is off again. Nothing new was measured for this. The price is that a trial which fell in a slow moment stands until an operator turns the later weighing on.
 
 ## What is left
 

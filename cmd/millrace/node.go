@@ -44,8 +44,8 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 			}
 			c.Settings = givenSettings(cmd.Flags())
 			// Nodes on one machine take their speed from each other, so other shares would gain nothing.
-			if !cmd.Flags().Changed("weigh-every") && !c.ReachableByOtherMachines() {
-				c.WeighEvery = 0
+			if !cmd.Flags().Changed("weigh-on-join") && !c.ReachableByOtherMachines() {
+				c.WeighOnJoin = false
 			}
 			node.ShareCores()
 			var log io.Writer = os.Stderr
@@ -120,7 +120,12 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.BoolVar(&c.TrustStateDir, "trust-state-dir", false, "declare that --state-dir is never restored or left out, so that it can vouch for the data folder and a rebooted node need not hear from all the others")
 	f.StringVar(&c.StateDir, "state-dir", defaultStateDir(), "the folder in which this machine's nodes note their clusters and how far their logs have got; it is synced with each write, should outlive a reboot, and must never be restored with --data; empty means none")
 	f.DurationVar(&c.MaxClockError, "max-clock-error", clock.DefaultMaxClockError, "how far the clocks can be from the true time; while the catalog is out of reach, a write waits for at most twice that")
-	f.DurationVar(&c.WeighEvery, "weigh-every", time.Minute, "how often the machines' speeds are compared, so that slow ones get fewer keys; 0, which is the default on loopback, for never")
+	f.BoolVar(&c.WeighOnJoin, "weigh-on-join", true, "measure the machine's speed before a new node joins, so that a slow one gets fewer keys; on loopback the default is false")
+	// Weighing again under load finds a machine whose speed has changed for good. In the simulation that doubles the rate without refusals.
+	// It is off because it splits shards and copies data just when the cluster is busy, lost three of four comparisons on local processes, and
+	// has not run on separate machines. Turn it on if machines stay much slower or faster than they were when they joined.
+	// See journal/2027-01-10-weighed-cells.md.
+	f.DurationVar(&c.WeighEvery, "weigh-every", 0, "how often the machines' speeds are compared again under load, such as 1m, so that keys leave those that have become slow (default: never)")
 	f.StringVar(&c.VMClock, "vmclock", "/dev/vmclock0", "the device by which a hypervisor tells that this machine has been restored with its memory; it need not exist")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.Uint8Var((*uint8)(&c.TestLanes), "test-lanes", 0, "for tests: how many lanes hold shards, whatever the cores")
