@@ -75,3 +75,24 @@ func TestACallerIsMarkedWithTheIncidentsOfItsChildren(t *testing.T) {
 	d.must(post(nil, "/v2/process-instances/%d/incident-resolution", root))
 	await(t, "no mark is left", func() bool { return marked() == 0 })
 }
+
+func TestAChildHasItsParentsBusinessIDOrNone(t *testing.T) {
+	t.Parallel()
+	d := found(t, 3).endpoint(0)
+	parcel := string(bpmntest.Sketch("parcel", "with: callActivity; call customs\nwithout: callActivity; call customs businessId P-7\nstart -> with\nstart -> without"))
+	refusal := d.send(deployment(parcel))
+	require.Equal(t, 400, refusal.status)
+	require.Contains(t, refusal.body, "a child cannot have a business id of its own")
+
+	d.must(deployment(strings.Replace(parcel, "P-7", "", 1), string(bpmntest.Sketch("customs", "file: serviceTask; job file\nstart -> file"))))
+	d.must(post(object{"processDefinitionId": "parcel", "businessId": "P-1"}, "/v2/process-instances"))
+	children := func(filter object) (ids []rest.NullableText) {
+		filter["processDefinitionId"] = "customs"
+		for _, child := range answer[rest.InstancePage](d, post(object{"filter": filter}, "/v2/process-instances/search")).Items {
+			ids = append(ids, child.BusinessID)
+		}
+		return ids
+	}
+	require.ElementsMatch(t, []rest.NullableText{"P-1", ""}, children(object{}))
+	require.Equal(t, []rest.NullableText{"P-1"}, children(object{"businessId": "P-1"}))
+}

@@ -46,7 +46,7 @@ Camunda also resolves references inside a context. That needs their positions in
 **A wrong guess.** A child's own business id seemed to need only the call's envelope. But a search by business id asked the other
 shards only if the id's home had a root with calls, so it missed such children. The catalog now knows whether any model
 names its children. From then on, such a search asks all shards unless it excludes children. That held for all tenants,
-until [a check](runs/2027-01-10-check-of-camunda-8-10.md) narrowed it to the processes that such a call can reach.
+until [a check](runs/2027-01-10-check-of-camunda-8-10.md) narrowed it to the processes that such a call can reach. In the end a child's own id [was left out](2027-01-10-business-ids-of-children.md).
 
 **Not from the documents.** The manual's page on call activities was not at hand for 8.10. That null gives a child no business id, that
 a list gives an incident, and that a `beforeAll` listener's variables are local, follow the neighbouring features.

@@ -28,13 +28,11 @@ func (f *Frontend) search(op *api.Search, done func(*api.Response)) {
 		return
 	}
 	op.WithoutChildren = false
-	filter := search.NewFilter(op.Conditions)
-	slots, mayMissChildren := slotsOf(filter, m.Salt)
-	_, byRoot := filter.Listed(api.FieldRootKey)
+	slots, mayMissChildren := slotsOf(search.NewFilter(op.Conditions), m.Salt)
 	everywhere := func() {
 		f.sharing.do(&api.Request{Op: &api.Request_Search{Search: op}}, done, func(done func(*api.Response)) { f.searchShards(op, allSlots, true, done) })
 	}
-	if slots == allSlots || mayMissChildren && !byRoot && mayMatchNamedChildren(m, op.Conditions) { // No root leads to a child with its own business id.
+	if slots == allSlots {
 		everywhere()
 		return
 	}

@@ -17,10 +17,6 @@ func (r *Runner) enterCall(t *token) *failure {
 	if f == nil && r.inst.Caller.Depth >= maxCallDepth {
 		f = fail(calledElementError, "calls would nest more than %d deep: cancel the instance at the top, and look for a process that calls itself without end", maxCallDepth)
 	}
-	businessID := r.inst.BusinessID
-	if own := t.element.Call.BusinessID; f == nil && own != nil {
-		businessID, f = r.evaluateOptionalName("business id", *own)
-	}
 	if f == nil {
 		f = r.stageCatches(t)
 	}
@@ -32,7 +28,11 @@ func (r *Runner) enterCall(t *token) *failure {
 	// Copy the variables now. By the end of the step they may have grown far beyond the work that the
 	// step was charged for.
 	variables := t.passedDown()
-	r.passedDown[r.inst.Version] = CallInput{businessID, variables}
+	input := CallInput{Variables: variables}
+	if !t.element.Call.NoBusinessID {
+		input.BusinessID = r.inst.BusinessID
+	}
+	r.passedDown[r.inst.Version] = input
 	since := r.Work()
 	r.work += len(variables) / bytesPerWork
 	if t.isInItem() {

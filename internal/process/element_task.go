@@ -35,7 +35,7 @@ func (r *Runner) evaluateJob(model *bpmn.Job) (created event, f *failure) {
 		created.number, f = r.evaluateJobPriority(model.Priority)
 	}
 	if f == nil && model.FairnessKey != (bpmn.Text{}) {
-		created.correlationKey, f = r.evaluateOptionalName("fairness key", model.FairnessKey)
+		created.correlationKey, f = r.evaluateFairnessKey(model.FairnessKey)
 	}
 	return created, f
 }
@@ -66,12 +66,12 @@ func (r *Runner) evaluateJobPriority(text bpmn.Text) (uint64, *failure) {
 	return storedPriority(int32(priority)), nil
 }
 
-// evaluateOptionalName gives the empty string for null.
-func (r *Runner) evaluateOptionalName(what string, text bpmn.Text) (string, *failure) {
+// evaluateFairnessKey gives no key for null, so such jobs take their turns together.
+func (r *Runner) evaluateFairnessKey(text bpmn.Text) (string, *failure) {
 	value, f := r.evaluateText(text)
 	key := textOf(value)
 	if f == nil && (len(key) > api.MaxName || key == "" && value != nil && value != "") {
-		return "", r.wrongType(what, text.Expression, value, "null, or a string or number of up to 256 bytes")
+		return "", r.wrongType("fairness key", text.Expression, value, "null, or a string or number of up to 256 bytes")
 	}
 	return key, f
 }

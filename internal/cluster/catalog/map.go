@@ -69,8 +69,6 @@ type Map struct {
 	starts
 	startEventsVersion uint64
 	bindingsVersion    uint64
-	// NamedChildren has, by tenant, the processes whose instances may have another business id than their root.
-	NamedChildren map[string][]string
 	// caught has the names of the messages that any version of any process waits for. caughtPrefixes has
 	// what those that are expressions begin with.
 	caught         map[string]bool
@@ -162,7 +160,6 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		next.Overlay = &Overlay{members: next.Members}
 	}
 	next.indexStarts()
-	next.indexNamedChildren(next.definitions[len(m.definitions):])
 	return &next
 }
 

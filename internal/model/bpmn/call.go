@@ -12,8 +12,8 @@ type Call struct {
 	// Without AllDown the child gets only the activity's own variables. Without AllUp,
 	// only output mappings take any of the child's.
 	AllDown, AllUp bool
-	// BusinessID is the child's, and may be empty. If it is nil, the child has its parent's.
-	BusinessID *Text
+	// NoBusinessID gives the child none. Otherwise it has its parent's.
+	NoBusinessID bool
 }
 
 func (p *parser) callActivity(e *Element, n *node) {
@@ -23,7 +23,7 @@ func (p *parser) callActivity(e *Element, n *node) {
 		e.Call.Process = p.binding(called, "processId")
 		e.Call.AllDown = called.flag("propagateAllParentVariables", true)
 		e.Call.AllUp = called.flag("propagateAllChildVariables", true)
-		e.Call.BusinessID = p.businessID(called)
+		e.Call.NoBusinessID = p.dropsBusinessID(called)
 	} else {
 		p.refuse(n, `the activity calls no process: add <zeebe:calledElement processId="..."/>`)
 	}
@@ -31,12 +31,12 @@ func (p *parser) callActivity(e *Element, n *node) {
 	p.mappings(e, n)
 }
 
-func (p *parser) businessID(called *node) *Text {
-	if !slices.ContainsFunc(called.Attr, func(a xml.Attr) bool { return a.Name == xml.Name{Local: "businessId"} }) {
-		return nil
+// dropsBusinessID accepts only an empty businessId. A search by business id finds children through the root on that id's shard,
+// so it would miss one with another id. See journal/2027-01-10-business-ids-of-children.md.
+func (p *parser) dropsBusinessID(called *node) bool {
+	if strings.TrimSpace(called.attr("businessId")) != "" {
+		p.refuseNew(called, "a child cannot have a business id of its own: remove businessId, and pass the value in an indexed variable")
+		return false
 	}
-	if id := called.attr("businessId"); strings.TrimSpace(id) != "" {
-		return new(p.name(called, "business id", id))
-	}
-	return new(Text)
+	return slices.ContainsFunc(called.Attr, func(a xml.Attr) bool { return a.Name == xml.Name{Local: "businessId"} })
 }

@@ -19,6 +19,7 @@ func TestAStoredModelParsesAlthoughItsDeploymentWouldNowBeRefused(t *testing.T) 
 	for _, xml := range [][]byte{
 		bytes.Replace(task, []byte(`type="work"`), []byte(`type="work" colour="red"`), 1),
 		bytes.Replace(task, []byte(`id="work"`), []byte(`id="work" isForCompensation="False"`), 1),
+		bpmntest.Sketch("p", "c: callActivity; call q businessId =parcel\nstart -> c"),
 		bpmntest.Sketch("p", "fail: endEvent; error E; output a =1\nstart -> fail"),
 		bpmntest.Sketch("p", `start: startEvent; signal =replace("a", "(?P<n>a)", "b")`+"\nstart -> end"),
 		bpmntest.Sketch("p", `start: startEvent; cycle =replace("R/Pa", "(?P<n>a)", "1D")`+"\nstart -> end"),

@@ -168,7 +168,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			IndexedVariables:     process.IndexedVariables,
 		}
 		p.listNames(deployed, process)
-		listCallees(deployed, process)
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
 			deployed.BindsDeployment = form.Type == bpmn.SameDeployment
@@ -189,21 +188,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		}
 	}
 	return err
-}
-
-// listCallees leaves out the calls whose children have no business id.
-func listCallees(deployed *record.Deployed, process *bpmn.Process) {
-	for _, e := range process.Elements {
-		switch {
-		case e.Call == nil:
-		case e.Call.BusinessID == nil:
-			deployed.Callees = append(deployed.Callees, e.Call.Process.ID.Static)
-		case *e.Call.BusinessID != bpmn.Text{}:
-			deployed.NamedCallees = append(deployed.NamedCallees, e.Call.Process.ID.Static)
-		}
-	}
-	deployed.Callees = slices.Compact(slices.Sorted(slices.Values(deployed.Callees)))
-	deployed.NamedCallees = slices.Compact(slices.Sorted(slices.Values(deployed.NamedCallees)))
 }
 
 func (p *parser) listNames(deployed *record.Deployed, process *bpmn.Process) {

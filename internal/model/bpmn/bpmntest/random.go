@@ -222,7 +222,7 @@ func (s *scope) element(i int) {
 	}
 	switch {
 	case n == 0 && s.Calls != "":
-		s.activity(i, "callActivity; call "+s.Calls+s.ifRecent(s.recent.sometimes(2, " businessId "+s.recent.pick("parcel", "=b"))))
+		s.activity(i, "callActivity; call "+s.Calls)
 	case n < 9:
 		s.activity(i, s.task())
 	case n == 20 && s.depth < maxDepth:
