@@ -1115,11 +1115,7 @@ type Deployed struct {
 	// It calls a process or a decision, or shows a form, with the binding deployment.
 	BindsDeployment bool `protobuf:"varint,260,opt,name=binds_deployment,json=bindsDeployment,proto3" json:"binds_deployment,omitempty"`
 	// It is missing in the definitions of cluster versions up to 3.
-	Identities *Identities `protobuf:"bytes,300,opt,name=identities,proto3" json:"identities,omitempty"`
-	// The ids of the processes that it calls with its own business id, and with another. An empty id stands for an expression.
-	// They are missing if identities is.
-	Callees       []string `protobuf:"bytes,471,rep,name=callees,proto3" json:"callees,omitempty"`
-	NamedCallees  []string `protobuf:"bytes,472,rep,name=named_callees,json=namedCallees,proto3" json:"named_callees,omitempty"`
+	Identities    *Identities `protobuf:"bytes,300,opt,name=identities,proto3" json:"identities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,20 +1244,6 @@ func (x *Deployed) GetBindsDeployment() bool {
 func (x *Deployed) GetIdentities() *Identities {
 	if x != nil {
 		return x.Identities
-	}
-	return nil
-}
-
-func (x *Deployed) GetCallees() []string {
-	if x != nil {
-		return x.Callees
-	}
-	return nil
-}
-
-func (x *Deployed) GetNamedCallees() []string {
-	if x != nil {
-		return x.NamedCallees
 	}
 	return nil
 }
@@ -2230,7 +2212,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xb9\x05\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xf8\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -2251,9 +2233,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10binds_deployment\x18\x84\x02 \x01(\bR\x0fbindsDeployment\x12?\n" +
 	"\n" +
 	"identities\x18\xac\x02 \x01(\v2\x1e.millrace.record.v1.IdentitiesR\n" +
-	"identities\x12\x19\n" +
-	"\acallees\x18\xd7\x03 \x03(\tR\acallees\x12$\n" +
-	"\rnamed_callees\x18\xd8\x03 \x03(\tR\fnamedCalleesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%J\x06\b\xd6\x03\x10\xd7\x03\"\xcc\x01\n" +
+	"identitiesJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%J\x06\b\xd6\x03\x10\xd9\x03\"\xcc\x01\n" +
 	"\n" +
 	"Identities\x120\n" +
 	"\x04list\x18\x01 \x03(\v2\x1c.millrace.record.v1.IdentityR\x04list\x12\x1e\n" +

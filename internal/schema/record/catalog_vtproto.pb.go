@@ -1102,28 +1102,6 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.NamedCallees) > 0 {
-		for iNdEx := len(m.NamedCallees) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.NamedCallees[iNdEx])
-			copy(dAtA[i:], m.NamedCallees[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NamedCallees[iNdEx])))
-			i--
-			dAtA[i] = 0x1d
-			i--
-			dAtA[i] = 0xc2
-		}
-	}
-	if len(m.Callees) > 0 {
-		for iNdEx := len(m.Callees) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Callees[iNdEx])
-			copy(dAtA[i:], m.Callees[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Callees[iNdEx])))
-			i--
-			dAtA[i] = 0x1d
-			i--
-			dAtA[i] = 0xba
-		}
-	}
 	if m.Identities != nil {
 		size, err := m.Identities.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2647,18 +2625,6 @@ func (m *Deployed) SizeVT() (n int) {
 	if m.Identities != nil {
 		l = m.Identities.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Callees) > 0 {
-		for _, s := range m.Callees {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.NamedCallees) > 0 {
-		for _, s := range m.NamedCallees {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6230,70 +6196,6 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 			if err := m.Identities.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 471:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Callees", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Callees = append(m.Callees, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 472:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NamedCallees", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NamedCallees = append(m.NamedCallees, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
