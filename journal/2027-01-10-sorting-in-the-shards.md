@@ -63,10 +63,20 @@ Three real nodes then shared four busy cores with their client. They had three s
 A filter gives a variable's value as JSON text. Comparing that by its bytes would put 1000 below 900, so numbers are compared as decimals of any
 length, and strings without their escapes. A sort by `value` still goes by the bytes of the JSON, as it did in the releases.
 
+## Paging back
+
+In the search's own order, the gateway reads the instances in reverse from the cursor, and on to the end of the last, because the items
+within an instance do not come in reverse. In another order, the cursor lists the earlier items as they were returned, so the page before is
+the end of that list. The shards are asked for those items only. That reads every candidate, since such a page never fills and so sets no bound on priorities.
+A sorted answer now has two such lists, one in each cursor.
+
 ## What is left
 
 - It has not been timed beside the main job, and the cost of the new terms to steps of user tasks has not been measured.
 - Any other order, such as by `dueDate`, reads every candidate, and gets 413 when that takes too long. So does a second field, if most tasks have one priority.
 - An old entry keeps its shard from using the priorities until that instance has a step, or the view is rebuilt. Nothing starts such a rebuild.
 - [busy-instance-refuses-sort](bugs/2027-01-09-busy-instance-refuses-sort.md) is still open. A shard must still take a changed instance back to the answer's position.
-- `page.before`, and counts by element and variable are not built.
+- `page.before` is tested against a stand-in for the shards, and its flag against one view. It has not run on real nodes, in the simulator or with Camunda's clients.
+  It is refused in the order of instances' `endDate`, whose unended instances come last in either direction.
+- Counts by element and one indexed variable are not built. The index has only a 32-bit hash of each value and no counter, so it can neither name a group
+  nor keep two apart. They need either counted terms with the values themselves, which every step of an indexed process would pay for, or a tally that reads each instance.

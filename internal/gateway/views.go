@@ -68,7 +68,7 @@ func (c *check) sorting(s *api.Search) {
 	switch {
 	case len(s.Sort) > MaxSortFields || len(s.PassedOver) > MaxPassedOver+MaxItems:
 		c.invalid("a search can be sorted by %d fields, and pass over %d items", MaxSortFields, MaxPassedOver)
-	case len(s.Sort) > 0 && (s.ByEnd || s.Tally || s.Inventory), len(s.Sort) == 0 && len(s.PassedOver) > 0:
+	case len(s.Sort) > 0 && (s.ByEnd || s.Tally || s.Inventory), len(s.Sort) == 0 && (len(s.PassedOver) > 0 || s.OnlyPassedOver):
 		c.invalid("only a sorted search can pass over items, and it cannot also go by ends, tally or take an inventory")
 	}
 	slices.Sort(s.PassedOver)

@@ -222,3 +222,18 @@ func BenchmarkMostUrgentOfAMillion(b *testing.B) {
 		})
 	}
 }
+
+func TestASortedSearchCanKeepToTheItemsThatItLists(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 10))
+	f := newFixture(t)
+	f.startReviews(random, 1000, 500)
+	req := mostUrgent()
+	req.OnlyPassedOver = true
+	listed := slices.DeleteFunc(f.unsorted(req.Kind, req.Conditions), func(*api.Item) bool { return random.IntN(30) > 0 })
+	for _, item := range listed {
+		req.PassedOver = append(req.PassedOver, search.HashOf(item.Place))
+	}
+	slices.Sort(req.PassedOver)
+	page, _ := f.best(req, never)
+	require.Equal(t, tasksIn(plainlySorted(req, listed)[:10]), tasksIn(page.Items))
+}

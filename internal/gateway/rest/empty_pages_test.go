@@ -75,7 +75,7 @@ func TestASearchReadsOnUntilItHasAnItemOrTheEnd(t *testing.T) {
 		var page InstancePage
 		require.NoError(t, json.Unmarshal(reply.Body.Bytes(), &page))
 		require.Len(t, page.Items, matches)
-		require.Equal(t, Paging{TotalItems: uint64(matches), EndCursor: page.Page.EndCursor}, page.Page)
+		require.Equal(t, Paging{TotalItems: uint64(matches), EndCursor: page.Page.EndCursor, StartCursor: page.Page.StartCursor}, page.Page)
 		require.Equal(t, "0-262143:1", page.Position)
 	}
 }

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/base64"
 
 	"google.golang.org/protobuf/proto"
@@ -22,10 +23,10 @@ type sorting struct {
 }
 
 type pageRequest struct {
-	Limit  int32       `json:"limit,omitempty" doc:"100 by default, and no more than 1,000."`
-	After  string      `json:"after,omitempty" doc:"The endCursor of the page before."`
-	From   int32       `json:"from,omitempty" doc:"How many items to skip, within the first 5,000 in the search's own order, and 50,000 in another."`
-	Before unsupported `json:"before"`
+	Limit  int32  `json:"limit,omitempty" doc:"100 by default, and no more than 1,000."`
+	After  string `json:"after,omitempty" doc:"The endCursor of the page before."`
+	From   int32  `json:"from,omitempty" doc:"How many items to skip, within the first 5,000 in the search's own order, and 50,000 in another."`
+	Before string `json:"before,omitempty" doc:"The startCursor of the page that follows."`
 }
 
 type (
@@ -76,12 +77,15 @@ func (b *searchRequest[Filter]) parse(c *call, kind api.Search_Kind) *api.Reques
 	if b.Page.From < 0 || b.Page.Limit < 0 || b.Page.From > 0 && b.Page.After != "" {
 		c.invalid("page.from and page.limit must not be negative, and page.from cannot go with page.after")
 	}
+	if b.Page.Before != "" && (b.Page.From > 0 || b.Page.After != "") {
+		c.invalid("page.before cannot go with page.from or page.after")
+	}
 	op := &api.Search{
 		Kind: kind, Conditions: c.conditions(kind, b.Filter),
-		Limit: uint32(b.Page.Limit), From: c.place(b.Page.After), MinPosition: c.position(b.MinPosition),
+		Limit: uint32(b.Page.Limit), From: c.place(cmp.Or(b.Page.After, b.Page.Before)), MinPosition: c.position(b.MinPosition),
 		MinCatalogVersion: c.catalogVersion(b.MinPosition),
 	}
-	c.arrange(op, b.Sort, int(b.Page.From))
+	c.arrange(op, b.Sort, int(b.Page.From), b.Page.Before != "")
 	return &api.Request{Op: &api.Request_Search{Search: op}}
 }
 
@@ -114,7 +118,12 @@ type Paging struct {
 	HasMoreTotalItems bool         `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
 	EndCursor         NullableText `json:"endCursor" doc:"Send it as page.after for the next page. An empty last page has none."`
 	HasMore           bool         `json:"hasMore" doc:"There may be further items, even if this page is short."`
-	StartCursor       Null         `json:"startCursor" doc:"Always null: a search cannot page backwards."`
+	StartCursor       NullableText `json:"startCursor" doc:"Send it as page.before for the page before. An empty page has none, and nor may one in the order of endDate."`
+}
+
+func cursorOf(place *api.Place) NullableText {
+	encoded, _ := place.MarshalVT()
+	return NullableText(base64.StdEncoding.EncodeToString(encoded))
 }
 
 func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*api.Item) Item) Page[Item] {
@@ -126,10 +135,8 @@ func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*ap
 		end = proto.CloneOf(items[len(items)-1].Place)
 		end.Name += "\x00"
 	}
-	if end != nil {
-		encoded, _ := end.MarshalVT()
-		paging.EndCursor = NullableText(base64.StdEncoding.EncodeToString(encoded))
-	}
+	paging.EndCursor = cursorOf(end)
+	paging.StartCursor = cursorOf(startOf(found.GetItems()))
 	page := Page[Item]{Items: list(found.GetItems(), convert), Page: paging, Coverage: coverageOf(found.GetCoverage())}
 	for _, key := range found.GetPartialInstances() {
 		page.PartialInstances = append(page.PartialInstances, Key(key))

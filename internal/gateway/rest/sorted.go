@@ -24,6 +24,8 @@ type arrangement struct {
 	// fields is empty for the search's own order.
 	fields []*api.SortField
 	skip   int
+	// before says that the page is to end at the cursor.
+	before bool
 	// byValue says that one of the fields is the value of a variable, which must not be cut before it is sorted.
 	byValue bool
 	// mayGoByEnd says that the index of ends can serve the order if the matches are many. That comes second, because
@@ -49,12 +51,14 @@ func ownOrderOf(kind api.Search_Kind) string {
 }
 
 // arrange reads a search's order and offset. It leaves what the shards cannot serve in c.arrangement.
-func (c *call) arrange(op *api.Search, sort []sorting, skip int) {
-	a := arrangement{skip: skip}
+func (c *call) arrange(op *api.Search, sort []sorting, skip int, before bool) {
+	a := arrangement{skip: skip, before: before}
 	byEnd := op.Kind == api.Search_INSTANCES && len(sort) == 1 && sort[0].Field == api.FieldEndDate
 	switch {
 	case len(sort) > gateway.MaxSortFields:
 		c.invalid("the search is sorted by %d fields: give at most %d", len(sort), gateway.MaxSortFields)
+	case byEnd && before:
+		c.invalid("a search in the order of endDate cannot page back: keep the cursors of the earlier pages")
 	case len(sort) == 1 && sort[0].Field == ownOrderOf(op.Kind):
 		op.NewestFirst = c.isDescending(sort[0])
 	case byEnd && (op.From.GetByEnd() || op.From == nil && search.AdmitsOnlyEnded(search.NewFilter(op.Conditions))):
@@ -74,7 +78,7 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int) {
 	if op.From != nil && int(op.From.SortFields) != len(a.fields) {
 		c.invalid("page.after is the cursor of a search in another order: send the same sort with each page")
 	}
-	if len(a.fields) > 0 || skip > 0 || len(a.passOver) > 0 {
+	if len(a.fields) > 0 || skip > 0 || before || len(a.passOver) > 0 {
 		c.arrangement = &a
 	}
 }
@@ -91,6 +95,8 @@ func (c *call) isDescending(by sorting) bool {
 func (c *call) answerArranged(op *api.Search) *api.Response {
 	limit := min(cmp.Or(int(op.Limit), gateway.DefaultItems), gateway.MaxItems)
 	switch a := c.arrangement; {
+	case a.before:
+		return c.answerBefore(op, limit)
 	case a.mayGoByEnd:
 		return c.answerSortedOrByEnd(op, limit)
 	case len(a.fields) > 0:

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -29,7 +30,7 @@ func (l *taskList) Submit(_ context.Context, req *api.Request, done func(*api.Re
 	op.From = search.FromIn(op, everySlot)
 	matches := new(api.Found)
 	for _, task := range *l {
-		if place := (&api.Place{StartedAt: int64(task.Key)}); !search.Skips(op, place) {
+		if place := placeOfTask(task); !search.Skips(op, place) {
 			matches.Items = append(matches.Items, &api.Item{Place: place, UserTask: task})
 		}
 	}
@@ -43,6 +44,11 @@ func (l *taskList) Submit(_ context.Context, req *api.Request, done func(*api.Re
 	page := &api.Found{Coverage: new(api.Coverage)}
 	search.MergeFound(op, page, matches)
 	done(&api.Response{Result: &api.Response_Found{Found: page}})
+}
+
+// placeOfTask gives a task that names no instance one of its own.
+func placeOfTask(task *api.UserTask) *api.Place {
+	return &api.Place{StartedAt: int64(cmp.Or(task.InstanceKey, task.Key)), Rank: task.Key}
 }
 
 func (l *taskList) search(t *testing.T, body string) (status int, keys []Key, paging Paging) {

@@ -56,12 +56,12 @@ func HashOf(place *api.Place) uint64 {
 	return xxhash.Sum64(encoded)
 }
 
-// PassesOver reports whether an earlier page of a sorted search has had an item.
+// PassesOver reports whether a sorted search leaves an item out.
 func PassesOver(s *api.Search, item *api.Item) (found bool) {
 	if len(s.PassedOver) > 0 {
 		_, found = slices.BinarySearch(s.PassedOver, HashOf(item.Place))
 	}
-	return found
+	return found != s.OnlyPassedOver
 }
 
 // Unfinished returns the Next of a shard that has yet to look at its instances from a place on. The other slots need not be read again.
