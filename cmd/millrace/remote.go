@@ -243,6 +243,10 @@ func (r *remote) attempt(ctx context.Context, address string, call remoteCall, r
 	defer resp.Body.Close()
 	switch resp.StatusCode {
 	case http.StatusOK, http.StatusCreated:
+		if raw, isRaw := reply.(*[]byte); isRaw {
+			*raw, err = io.ReadAll(resp.Body)
+			return err
+		}
 		return json.NewDecoder(resp.Body).Decode(reply)
 	case http.StatusNoContent:
 		return nil

@@ -1,0 +1,200 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+const parcel = `
+book: serviceTask; job book
+clear: callActivity; call customs
+start -> book -> clear -> end`
+
+const customs = `
+judge: businessRuleTask; with calledDecision decisionId lane resultVariable lane
+choice: exclusiveGateway
+inspect: userTask
+release: serviceTask; job release
+start -> judge -> choice
+choice -> inspect if =lane = "red"
+choice -> release by default
+inspect -> inspected-end
+release -> end`
+
+func lanes(threshold int) string {
+	return fmt.Sprintf("lane: FIRST\nvalue => lane\n> %d => \"red\"\n- => \"green\"", threshold)
+}
+
+func examplesOf(g *Group) (ids []string) {
+	for _, e := range g.Examples {
+		ids = append(ids, e.BusinessID)
+	}
+	return ids
+}
+
+func TestAChangedThresholdFindsExactlyTheInstancesThatACalculationNames(t *testing.T) {
+	e := newEngine(t, model("parcel", parcel), model("customs", customs), decision(lanes(800)))
+	r := rand.New(rand.NewPCG(1, 0))
+	values := map[string]int{}
+	const parcels = 300
+	for i := range parcels {
+		id := fmt.Sprint("KP-", i)
+		value := 50 * r.IntN(21)
+		key := e.start("parcel", id, `{}`)
+		if i%10 == 0 { // It never comes to the decision.
+			continue
+		}
+		values[id] = value
+		require.True(t, e.endAt(key, "book", fmt.Sprintf(`{"value": %d}`, value)))
+		if i%10 > 1 {
+			require.True(t, e.endAt(key, "inspect", `{"passed": true}`) || e.endAt(key, "release", `{}`))
+		}
+	}
+	between := func(low, high int) (ids []string) {
+		for id, value := range values {
+			if low < value && value <= high {
+				ids = append(ids, id)
+			}
+		}
+		return ids
+	}
+	require.Equal(t, "300 same", outline(e.replay(e.config(model("parcel", parcel), model("customs", customs), decision(lanes(800))))))
+	for threshold, want := range map[int]struct {
+		element string
+		ids     []string
+	}{150: {"inspect", between(150, 800)}, 900: {"release", between(800, 900)}} {
+		report := e.replay(e.config(decision(lanes(threshold))))
+		require.Equal(t, fmt.Sprintf("%d same; %d DIFFERENT at customs/%s: only the candidate reaches it", parcels-len(want.ids), len(want.ids), want.element), outline(report))
+		require.ElementsMatch(t, want.ids, examplesOf(report.Groups[0]))
+	}
+
+	c := e.config(decision(lanes(150)))
+	c.Sample = 0.5
+	sample := e.replay(c)
+	require.InDelta(t, parcels/2, sample.Replayed, parcels/5)
+	require.Subset(t, between(150, 800), examplesOf(sample.Groups[0]))
+	require.Equal(t, sample.Groups, e.replay(c).Groups)
+
+	source := e.source()
+	source.Filter["processDefinitionId"] = "customs"
+	report, err := Run(t.Context(), source, e.config(decision(lanes(150))))
+	require.NoError(t, err)
+	require.Equal(t, len(values), report.Replayed, "a child stands for its call hierarchy")
+	require.Len(t, between(150, 800), report.Different)
+}
+
+const delivery = `
+pack: serviceTask; job pack
+late: boundaryEvent; on pack; duration PT1H
+rest: intermediateCatchEvent; duration PT10M
+scan: intermediateCatchEvent; message scan =ref
+price: scriptTask; script fee =kg * 2
+start -> pack -> rest -> scan -> price -> end
+late -> late-end`
+
+// recordDeliveries has a quick and a slow packing, and one that misses its deadline. The timers fire late.
+func recordDeliveries(t *testing.T) *engine {
+	e := newEngine(t, model("delivery", delivery))
+	keys := map[string]rest.Key{}
+	for _, id := range []string{"quick", "slow", "missed"} {
+		keys[id] = e.start("delivery", id, fmt.Sprintf(`{"ref": %q}`, id))
+	}
+	for _, id := range []string{"quick", "slow"} {
+		e.jump(20 * time.Minute)
+		require.True(t, e.endAt(keys[id], "pack", `{"kg": 3}`))
+	}
+	e.jump(time.Hour)
+	require.True(t, e.endAt(keys["quick"], "scan", `{}`))
+	require.True(t, e.endAt(keys["slow"], "scan", `{}`))
+	return e
+}
+
+func TestWhatEachKindOfChangeLeadsTo(t *testing.T) {
+	const (
+		weigh    = "weigh: serviceTask; job weigh\nstart -> weigh -> pack"
+		recall   = "recall: boundaryEvent; on pack; message recall =ref\nrecall -> late-end\nstart -> pack"
+		unknown  = ": the record cannot tell whether %s would have come, as it did not wait for it then"
+		noResult = ": the task has no recorded result, and no stub"
+	)
+	e := recordDeliveries(t)
+	for name, c := range map[string]struct{ from, to, stub, want string }{
+		"nothing":              {"", "", "", "3 same"},
+		"a new task":           {"start -> pack", weigh, "", "0 same; 3 UNDECIDED at delivery/weigh" + noResult},
+		"an empty stub":        {"start -> pack", weigh, "weigh={}", "3 same"},
+		"a stub with a value":  {"start -> pack", weigh, `weigh={"kg": 1}`, "2 same; 1 DIFFERENT at delivery/weigh: the path is the same, but the variable kg is not"},
+		"another job type":     {"job pack", "job wrap", "", "0 same; 3 UNDECIDED at delivery/pack" + noResult},
+		"another script":       {"kg * 2", "kg * 3", "", "1 same; 2 DIFFERENT at delivery/price: the path is the same, but the variable fee is not"},
+		"a failing script":     {"kg * 2", "assert(kg, kg > 5)", "", "1 same; 2 DIFFERENT at delivery/price: only the candidate has the incident EXTRACT_VALUE_ERROR"},
+		"a random value":       {"kg * 2", "uuid()", "", "1 same; 2 UNDECIDED at delivery/price: it differs, but a model draws random values, which change with any change of the model"},
+		"a cluster variable":   {"kg * 2", "camunda.vars.env.fee", "", "1 same; 2 UNDECIDED at delivery/: " + noClusterVariables},
+		"a removed element":    {"price: scriptTask; script fee =kg * 2\nstart -> pack -> rest -> scan -> price", "start -> pack -> rest -> scan", "", "1 same; 2 DIFFERENT at delivery/price: only the record reaches it"},
+		"a new gateway":        {"start -> pack", "any: exclusiveGateway\nstart -> any -> pack", "", "3 same"},
+		"a shorter deadline":   {"PT1H", "PT30M", "", "2 same; 1 DIFFERENT at delivery/pack: only the candidate interrupts it"},
+		"a longer deadline":    {"PT1H", "PT5H", "", "2 same; 1 UNDECIDED at delivery/pack" + noResult},
+		"a shorter rest":       {"PT10M", "PT1M", "", "1 same; 2 UNDECIDED at delivery/scan" + fmt.Sprintf(unknown, "scan")},
+		"a longer rest":        {"PT10M", "PT5H", "", "1 same; 2 UNDECIDED at delivery/scan: the recorded MESSAGE_RECEIVED no longer applies"},
+		"a new message":        {"start -> pack", recall, "", "0 same; 3 UNDECIDED at delivery/recall" + fmt.Sprintf(unknown, "recall")},
+		"one that never comes": {"start -> pack", recall, "recall=null", "3 same"},
+		"a call of nothing":    {"scriptTask; script fee =kg * 2", "callActivity; call tariff", "", "1 same; 2 UNDECIDED at delivery/price: neither the record nor the candidate has that version of process tariff"},
+	} {
+		config := e.config(model("delivery", strings.Replace(delivery, c.from, c.to, 1)))
+		if element, result, ok := strings.Cut(c.stub, "="); ok {
+			config.Stubs = map[string][]byte{element: []byte(result)}
+		}
+		assert.Equal(t, c.want, outline(e.replay(config)), name)
+	}
+}
+
+func TestRepairsAreRepeatedOrLeaveAnInstanceUndecided(t *testing.T) {
+	const sketch = "check: scriptTask; script ok =assert(kg, kg != null)\nwork: serviceTask; job work\nstart -> check -> work -> end"
+	e := newEngine(t, model("p", sketch))
+	mended := e.start("p", "mended", `{}`)
+	e.must("PUT", fmt.Sprintf("/v2/element-instances/%d/variables", mended), `{"variables": {"kg": 1}}`)
+	require.True(t, e.endAt(mended, "check", ""))
+	modified := e.start("p", "modified", `{"kg": 1}`)
+	e.must("POST", fmt.Sprintf("/v2/process-instances/%d/modification", modified), `{"activateInstructions": [{"elementId": "work"}]}`)
+	require.Equal(t, "1 same; 1 UNDECIDED at p/: an operator modified it, which replay cannot repeat", outline(e.replay(e.config(model("p", sketch)))))
+}
+
+func TestAJournalThatReplayCannotReproduceIsNeverADifference(t *testing.T) {
+	e := recordDeliveries(t)
+	source := e.source()
+	source.Call = func(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+		answer, err := e.call(ctx, method, path, body)
+		return []byte(strings.ReplaceAll(string(answer), `"fee":6`, `"fee":7`)), err
+	}
+	report, err := Run(t.Context(), source, e.config(model("delivery", delivery)))
+	require.NoError(t, err)
+	require.Equal(t, "1 same; 2 UNDECIDED at delivery/price: "+notReproduced, outline(report))
+}
+
+func TestAHiddenJournalIsUndecidedAndAnOutageFails(t *testing.T) {
+	e := recordDeliveries(t)
+	run := func(status int) (*Report, error) {
+		source := e.source()
+		source.Call = func(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+			if strings.Contains(path, "/journal") {
+				return nil, &rest.Problem{Status: status}
+			}
+			return e.call(ctx, method, path, body)
+		}
+		return Run(t.Context(), source, e.config(model("delivery", delivery)))
+	}
+	report, err := run(http.StatusForbidden)
+	require.NoError(t, err)
+	require.Equal(t, "0 same; 3 UNDECIDED at delivery/: "+ErrUnreadable.Error(), outline(report))
+	_, err = run(http.StatusServiceUnavailable)
+	_, isProblem := errors.AsType[*rest.Problem](err)
+	require.True(t, isProblem)
+}
