@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +20,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/millrace-io/millrace/internal/node"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/tools/replay"
 )
 
@@ -26,7 +30,7 @@ func init() { root.AddCommand(replayCommand()) }
 // replayFlags holds the flags of `millrace replay`. The shares go from 0 to 1.
 type replayFlags struct {
 	filter                     instanceFilter
-	candidate                  string
+	candidate, backup, html    string
 	since                      time.Duration
 	stubs                      []string
 	maxDifferent, maxUndecided float64
@@ -38,7 +42,7 @@ func replayCommand() *cobra.Command {
 		Use:   "replay --candidate DIR",
 		Short: "Show what new models and decisions would have done to recorded instances",
 		Long: "Gives each instance's recorded inputs to the files in a folder, and reports which instances would have gone differently.\n" +
-			"It only reads from the cluster. The exit status is 1 if too many differ or are undecided.",
+			"It only reads, from a cluster or a backup. The exit status is 1 if too many differ or are undecided.",
 		Example: "  millrace replay --candidate models --since 7d --stub 'weigh={\"kg\": 2}' --max-different 1%",
 		Args:    cobra.NoArgs,
 	}
@@ -46,19 +50,21 @@ func replayCommand() *cobra.Command {
 	f.filter.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.candidate, "candidate", "", "the `folder` with the BPMN and DMN files to try")
+	flags.StringVar(&f.backup, "backup", "", "read the latest backup in this `place`, a folder or s3://BUCKET/PREFIX, and not a cluster")
+	flags.StringVar(&f.html, "html", "", "also write the report to this `file`, with the findings drawn on the diagrams")
 	flags.Func("since", "only instances that started within this `duration`, such as 12h or 7d", f.setSince)
 	flags.StringArrayVar(&f.stubs, "stub", nil, "`ELEMENT=JSON`: the result of a task that has no recorded one, or null if its result, message or signal never comes")
 	flags.Func("sample", "replay only this `percentage` of the instances (default 100%)", percentage(&f.config.Sample))
 	flags.Func("max-different", "the `percentage` that may differ (default 0%)", percentage(&f.maxDifferent))
 	flags.Func("max-undecided", "the `percentage` that may be undecided (default 0%)", percentage(&f.maxUndecided))
 	flags.IntVar(&f.config.Examples, "examples", 3, "how many instances to name in each group, or 0 for all")
-	flags.IntVar(&f.config.Parallel, "parallel", 16, "how many instances to read at once")
+	flags.IntVar(&f.config.Parallel, "parallel", 64, "how many instances to read at once")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		report, err := f.run(ctx, r, cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
-		return cmp.Or(r.report(report, func(w io.Writer) { describeReplay(w, report) }), f.gate(report))
+		return cmp.Or(r.report(report, func(w io.Writer) { describeReplay(w, report) }), f.writeHTML(report), f.gate(report))
 	})
 	return cmd
 }
@@ -110,23 +116,78 @@ func (f *replayFlags) run(ctx context.Context, r *remote, progress io.Writer) (_
 	if err != nil {
 		return nil, err
 	}
-	c.Now = time.Now()
-	if f.since != 0 {
-		filter["startDate"] = map[string]any{"$gte": c.Now.Add(-f.since)}
-	}
-	shownAt := c.Now
+	began := time.Now()
+	shownAt := began
 	c.Progress = func(replayed int) {
 		if time.Since(shownAt) >= 2*time.Second {
 			shownAt = time.Now()
-			fmt.Fprintf(progress, "Replayed %d instances in %s\n", replayed, time.Since(c.Now).Round(time.Second))
+			fmt.Fprintf(progress, "Replayed %d instances in %s\n", replayed, time.Since(began).Round(time.Second))
 		}
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // Little stays in memory, so collections would be very frequent.
+	if f.backup != "" {
+		return f.runOnBackup(ctx, c, filter, r.tenant)
+	}
+	c.Now = began
+	f.addSince(filter, c.Now)
 	r.web.Transport = r.login.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: c.Parallel + 1, DisableCompression: true})
 	call := func(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
 		err = r.do(ctx, remoteCall{method, path, "application/json", body}, &answer)
 		return answer, err
 	}
 	return replay.Run(ctx, &replay.Cluster{Call: call, Filter: filter}, c)
+}
+
+func (f *replayFlags) addSince(filter map[string]any, now time.Time) {
+	if f.since != 0 {
+		filter["startDate"] = map[string]any{"$gte": now.Add(-f.since)}
+	}
+}
+
+// runOnBackup takes the backup's time for the present.
+func (f *replayFlags) runOnBackup(ctx context.Context, c replay.Config, filter map[string]any, tenant string) (*replay.Report, error) {
+	place, err := node.BackupPlace(f.backup)
+	if err != nil {
+		return nil, err
+	}
+	b, err := backup.Choose(place, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	if b.Ambiguity != nil {
+		return nil, b.Ambiguity
+	}
+	c.Now = time.UnixMilli(b.Began)
+	f.addSince(filter, c.Now)
+	if tenant != "" {
+		filter["tenantId"] = tenant
+	}
+	conditions, err := replay.Conditions(ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	scratch, err := os.MkdirTemp("", "millrace-replay-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	source, err := replay.OpenBackup(ctx, b, scratch, conditions)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	return replay.Run(ctx, source, c)
+}
+
+func (f *replayFlags) writeHTML(report *replay.Report) error {
+	if f.html == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := report.WriteHTML(&page); err != nil {
+		return err
+	}
+	return os.WriteFile(f.html, page.Bytes(), 0o666)
 }
 
 func readCandidate(folder string) (*replay.Candidate, error) {

@@ -12,6 +12,16 @@ const notReproduced = "replay does not reproduce its journal with the recorded m
 // runBaseline replays a record with its own models, and checks the result against the journals. A candidate is only
 // compared with a baseline that has passed, so whatever replay gets wrong about a record ends as undecided, not as a difference.
 func runBaseline(rec *record, files map[uint64]*file) (*run, *Finding) {
+	rec.sortInputs(childrenFirst) // An input of a parent may have ended its child.
+	r, f := tryBaseline(rec, files)
+	if f != nil && len(rec.root.Children) > 0 {
+		rec.sortInputs(parentsFirst)
+		return tryBaseline(rec, files)
+	}
+	return r, f
+}
+
+func tryBaseline(rec *record, files map[uint64]*file) (*run, *Finding) {
 	r := newRun(rec, files)
 	if !r.start() {
 		return nil, undecided(rec.root.ProcessID, "", notReproduced)

@@ -96,11 +96,7 @@ func (c *Cluster) Read(ctx context.Context, inst *Instance) error {
 		if err != nil || len(inst.Events) == known {
 			return err
 		}
-		for _, e := range inst.Events[known:] {
-			if e.Type == "CHILD_STARTED" {
-				inst.Children = append(inst.Children, &Instance{Key: e.Key})
-			}
-		}
+		inst.addChildren(inst.Events[known:])
 		for _, child := range inst.Children {
 			if err := c.Read(ctx, child); err != nil {
 				return err

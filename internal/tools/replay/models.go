@@ -14,6 +14,7 @@ import (
 
 // A file is a parsed BPMN or DMN file.
 type file struct {
+	xml       []byte
 	processes []*bpmn.Process
 	decisions *dmn.Graph
 	// mayDraw says that it may call FEEL's random functions.
@@ -23,7 +24,7 @@ type file struct {
 var randomCall = regexp.MustCompile(`\b(uuid|random\s+number)\s*\(`)
 
 func parseFile(name string, xml []byte, isDMN bool) (f *file, err error) {
-	f = &file{mayDraw: randomCall.Match(xml)}
+	f = &file{xml: xml, mayDraw: randomCall.Match(xml)}
 	if isDMN {
 		f.decisions, err = dmn.Parse(name, xml)
 	} else {
@@ -97,6 +98,18 @@ func (c *Candidate) has(element string) bool {
 type library struct {
 	source Source
 	files  sync.Map
+}
+
+// newest returns the file of the last definition of a process that has been read, or nil.
+func (l *library) newest(process string) (found *file) {
+	var newest uint64
+	for key, load := range l.files.Range {
+		if f, _ := load.(func() (*file, error))(); f.process(process) != nil && key.(uint64) > newest {
+			newest = key.(uint64)
+			found = f
+		}
+	}
+	return found
 }
 
 // file returns that of a process definition or a decision.

@@ -17,6 +17,15 @@ type Instance struct {
 	Children []*Instance
 }
 
+// addChildren adds those that some of its events have started, with only their keys.
+func (inst *Instance) addChildren(events []*api.Event) {
+	for _, e := range events {
+		if e.Type == "CHILD_STARTED" {
+			inst.Children = append(inst.Children, &Instance{Key: e.Key})
+		}
+	}
+}
+
 // An occurrence names a job, a user task, an incident, a wait or a decision in a way that holds in every
 // run of an instance, although keys and versions do not.
 type occurrence struct {
@@ -68,7 +77,7 @@ type input struct {
 // A record is a call hierarchy's history, prepared for runs.
 type record struct {
 	root *Instance
-	// inputs are in order of time, and lack the start.
+	// inputs lack the start. The baseline puts them in order.
 	inputs []input
 	// decisions has the key of the version that each evaluation used, or zero if there was none.
 	decisions map[occurrence]uint64
@@ -91,9 +100,14 @@ func prepare(root *Instance) (*record, *Finding) {
 	if f := rec.add(root, 0); f != nil {
 		return nil, f
 	}
-	// A child goes first, since an input of its parent in the same millisecond may have ended it.
-	slices.SortStableFunc(rec.inputs, func(a, b input) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(b.depth, a.depth)) })
 	return rec, nil
+}
+
+// These say whose inputs go first within a millisecond.
+const childrenFirst, parentsFirst = -1, 1
+
+func (rec *record) sortInputs(order int) {
+	slices.SortStableFunc(rec.inputs, func(a, b input) int { return cmp.Or(cmp.Compare(a.Time, b.Time), order*cmp.Compare(a.depth, b.depth)) })
 }
 
 func (rec *record) add(inst *Instance, depth int) *Finding {
@@ -109,7 +123,8 @@ func (rec *record) add(inst *Instance, depth int) *Finding {
 	taken := map[uint64]bool{}
 	trigger := triggerOf(inst)
 	for _, e := range inst.Events {
-		if why := unreplayable[e.Type]; why != "" {
+		atCreation := e.Type == "USER_TASK_ASSIGNING" && e.RequestId == "" // The model has named the assignee.
+		if why := unreplayable[e.Type]; why != "" && !atCreation {
 			return undecided(inst.ProcessID, e.ElementId, why+", which replay cannot repeat")
 		}
 		switch o, begins := rec.count.next(inst.Key, e); {
@@ -125,11 +140,11 @@ func (rec *record) add(inst *Instance, depth int) *Finding {
 		isInput := e != trigger
 		switch e.Type {
 		case "JOB_COMPLETED", "JOB_FAILED", "JOB_ERROR_THROWN", "INCIDENT_RESOLVED", "VARIABLES_UPDATED",
-			"MESSAGE_RECEIVED", "SIGNAL_RECEIVED", "USER_TASK_ASSIGNED", "USER_TASK_UPDATED":
+			"MESSAGE_RECEIVED", "SIGNAL_RECEIVED":
 		case "TIMER_FIRED":
 			in.timers = timers[due{e.ElementId, e.DueAt}]
-		case "TIMER_SCHEDULED":
-			isInput = e.RequestId != "" // An operator has moved it.
+		case "TIMER_SCHEDULED", "USER_TASK_ASSIGNED", "USER_TASK_UPDATED":
+			isInput = e.RequestId != ""
 		case "USER_TASK_COMPLETING", "USER_TASK_COMPLETED": // With listeners, one request has both.
 			isInput = !taken[e.Key]
 			taken[e.Key] = true

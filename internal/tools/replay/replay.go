@@ -6,6 +6,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -59,7 +60,7 @@ func Run(ctx context.Context, source Source, c Config) (*Report, error) {
 		return nil, err
 	}
 	c.Stubs = stubs
-	report := &Report{Groups: []*Group{}, byFinding: map[Finding]*Group{}}
+	report := &Report{Groups: []*Group{}, byFinding: map[Finding]*Group{}, files: map[string]*file{}}
 	var mutex sync.Mutex
 	recorded := &library{source: source}
 	group, ctx := errgroup.WithContext(ctx)
@@ -91,6 +92,11 @@ func Run(ctx context.Context, source Source, c Config) (*Report, error) {
 		return nil, err
 	}
 	report.sort()
+	for _, g := range report.Groups {
+		if f := cmp.Or(c.Candidate.processes[g.Process], recorded.newest(g.Process)); f != nil {
+			report.files[g.Process] = f
+		}
+	}
 	return report, nil
 }
 

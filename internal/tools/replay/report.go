@@ -52,6 +52,8 @@ type Report struct {
 	Groups    []*Group `json:"groups"`
 
 	byFinding map[Finding]*Group
+	// files has one for each process with a finding, to draw it.
+	files map[string]*file
 }
 
 // add counts an instance, which is the same if f is nil. It keeps all examples if most is zero.

@@ -89,7 +89,7 @@ func (r *run) stepFor(m *member, in *input) (step []byte) {
 	var key uint64
 	if target := r.begun[in.target]; target != nil {
 		key = target.key
-	} else if in.target.event != "" {
+	} else if in.target.event != "" && in.Type != "TIMER_FIRED" {
 		return nil
 	}
 	switch in.Type {
@@ -113,9 +113,8 @@ func (r *run) stepFor(m *member, in *input) (step []byte) {
 		step, _ = r.runner.Cancel(inst, c, new(api.Cancel))
 	case "TIMER_FIRED":
 		for _, o := range in.timers {
-			if timer := r.begun[o]; timer != nil && timer.isOpen {
+			if timer := r.begun[o]; timer != nil && timer.isOpen && (r.baseline == nil || o == in.target) {
 				in.target = o
-				in.timers = []occurrence{o}
 				return r.runner.FireTimer(inst, c, timer.version)
 			}
 		}
