@@ -38,6 +38,7 @@ Jobs, user tasks, incidents and timers are matched by instance, element, name an
 | 400 pairs of random models with random inputs, against their own models (`-seeds 400`; the default is 30) | 1,793 the same, none different, and 207 undecided because their models read cluster variables |
 | 400 random models with changed conditions and mappings, beside a second engine that really runs the candidate | 342 the same and 58 different, each as that engine says. No timer, message or element is changed in these. |
 | 17 kinds of change to one model, among them timers, new tasks and stubs | each has the verdict that was written down beforehand |
+| Starts by each kind of event, a moved timer, and a message in the inbox | the same, and different where the start is changed |
 | A threshold in a child's decision, on 300 instances, lowered and raised | exactly the calculated business ids |
 | By hand: 13,550 instances of `bench mixed` on three nodes, two of which were each paused for 5 s | all the same. This was before the last two fixes above. |
 | By hand: 1,948 more, with the customs threshold lowered from 150 to 100 | exactly the 22 that a separate script named. The cluster and its backup gave the same JSON. |
@@ -75,6 +76,5 @@ One HTTP request and one page of JSON for each instance stand in the way. The ne
 - `now()` is the time of the input for a whole run. If the shard took part of that run in a later commit and stored the time, the instance is undecided.
 - A cluster is read by one search and by instance, not shard by shard. The keys of all roots are kept in memory.
 - `--backup` takes only the latest backup of a place, and was not tried on S3 or on a restored cluster's.
-- Tokens with limited rights were tested only by a mocked 403. Starts by a message, a signal, a timer or a condition, moved timers, messages
-  sent to an instance, and version tags have code but no test of their own.
+- Tokens with limited rights were tested only by a mocked 403. Bindings by version tag have no test of their own.
 - The diagram shows ids, not names, and only the first plane of a process.

@@ -198,3 +198,34 @@ func TestAHiddenJournalIsUndecidedAndAnOutageFails(t *testing.T) {
 	_, isProblem := errors.AsType[*rest.Problem](err)
 	require.True(t, isProblem)
 }
+
+func TestStartsByEventsSentMessagesAndMovedTimers(t *testing.T) {
+	const sketch = `
+ordered: startEvent; message order
+opened: startEvent; signal open
+nightly: startEvent; date 2030-01-01T01:00:00Z
+heavy: startEvent; when =kg > 5
+rest: intermediateCatchEvent; duration P1D
+scan: intermediateCatchEvent; message scan k
+start -> rest -> scan -> end
+ordered -> rest
+opened -> rest
+nightly -> rest
+heavy -> rest`
+	e := newEngine(t, model("p", sketch))
+	e.must("POST", "/v2/messages/publication", `{"name": "order", "correlationKey": "o", "variables": {"a": 1}}`)
+	e.must("POST", "/v2/signals/broadcast", `{"signalName": "open", "variables": {"a": 2}}`)
+	e.must("POST", "/v2/conditionals/evaluation", `{"variables": {"kg": 6}}`)
+	key := e.start("p", "hurried", `{}`)
+	e.must("POST", fmt.Sprintf("/api/v1/instances/%d/messages", key), `{"name": "scan", "variables": {"hub": "Hull"}}`)
+	e.must("POST", fmt.Sprintf("/api/v1/instances/%d/timers", key), `{"elementId": "rest"}`)
+	e.jump(2 * time.Hour)
+	require.Empty(t, e.waits(key))
+	with := func(from, to string) string {
+		return outline(e.replay(e.config(model("p", strings.ReplaceAll(sketch, from, to)))))
+	}
+	require.Equal(t, "5 same", with("", ""))
+	require.Equal(t, "4 same; 1 DIFFERENT at p/heavy: the candidate cannot be started in this way", with("kg > 5", "kg > 6"))
+	require.Equal(t, "4 same; 1 DIFFERENT at p/ordered: the candidate cannot be started in this way", with("message order", "message purchase"))
+	require.Equal(t, "5 same", with("P1D", "P2D"), "the moved timer has the same time, and the others are not due")
+}
