@@ -214,12 +214,14 @@ func readCandidate(folder string) (*replay.Candidate, error) {
 	return replay.ParseCandidate(resources)
 }
 
-// gate also fails if nothing was replayed, which shows nothing about a release.
+// gate also fails if the candidate never ran, which shows nothing about a release.
 func (f *replayFlags) gate(report *replay.Report) error {
 	const rounding = 1e-9
 	switch all := float64(report.Replayed); {
 	case all == 0:
 		return errors.New("no instance was replayed: widen the filter or the sample")
+	case report.Unaffected == report.Replayed:
+		return errors.New("no instance ran any of the candidate's processes or decisions: check their ids and bindings")
 	case float64(report.Different) > f.maxDifferent*all+rounding:
 		return fmt.Errorf("%d of %d instances differ, which is more than --max-different allows", report.Different, report.Replayed)
 	case float64(report.Undecided) > f.maxUndecided*all+rounding:
@@ -230,6 +232,9 @@ func (f *replayFlags) gate(report *replay.Report) error {
 
 func describeReplay(w io.Writer, report *replay.Report) {
 	fmt.Fprintf(w, "Replayed %d instances: %d the same, %d different, %d undecided\n", report.Replayed, report.Same, report.Different, report.Undecided)
+	if report.Unaffected > 0 {
+		fmt.Fprintf(w, "Of the same, %d ran none of the candidate's files\n", report.Unaffected)
+	}
 	if len(report.Groups) > 0 {
 		tableRow(w, "VERDICT", "COUNT", "PROCESS", "ELEMENT", "REASON", "EXAMPLES")
 	}

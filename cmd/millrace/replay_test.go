@@ -35,6 +35,8 @@ func TestReplayGatesARelease(t *testing.T) {
 	same := folderWithModel(t, fmt.Sprintf(sketch, "start", 8))
 	lower := folderWithModel(t, fmt.Sprintf(sketch, "start", 7))
 	longer := folderWithModel(t, fmt.Sprintf(sketch, "weigh: serviceTask; job weigh\nstart -> weigh", 8))
+	misnamed := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(misnamed, "p.bpmn"), bpmntest.Sketch("q", "start -> end"), 0o600))
 	_, err = runRemote(t, server.URL, "deploy "+filepath.Join(same, "p.bpmn"))
 	require.NoError(t, err)
 	for kg := range 10 {
@@ -62,6 +64,7 @@ func TestReplayGatesARelease(t *testing.T) {
 		"1 of 10 instances differ":         {lower, "--max-different", "9.9%"},
 		"10 of 10 instances are undecided": {longer},
 		"no instance was replayed":         {same, "--since", "1ns"},
+		"no instance ran any":              {misnamed},
 		"with its sign":                    {same, "--sample", "0.1"},
 		"give a positive duration":         {same, "--since", "-1d"},
 		"matches no element":               {longer, "--stub", "wiegh={}"},

@@ -59,6 +59,8 @@ func TestPageBeforeGoesAloneAndNotByEnds(t *testing.T) {
 	}
 	reply := postTo(t, slowShards{}, "/v2/process-instances/search", fmt.Sprintf(`{"sort": [{"field": "endDate"}], "page": {"before": %q}}`, paging.StartCursor))
 	require.Contains(t, reply.Body.String(), "cannot page back")
+	reply = postTo(t, slowShards{}, "/v2/process-instances/search", fmt.Sprintf(`{"page": {"before": %q}}`, cursorOf(&api.Place{Key: 1, ByEnd: true, EndedAt: 1})))
+	require.Contains(t, reply.Body.String(), "in another order")
 	reply = postTo(t, slowShards{isMissing: true}, "/v2/process-instances/search?allowPartial=true", fmt.Sprintf(`{"page": {"before": %q}}`, cursorOf(&api.Place{Key: 1})))
 	require.Equal(t, 503, reply.Code)
 }

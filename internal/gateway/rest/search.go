@@ -99,7 +99,7 @@ func (c *call) place(cursor string) *api.Place {
 		_, err = exchange.Footprint(encoded, place.ProtoReflect().Descriptor())
 	}
 	if err != nil || place.UnmarshalVT(encoded) != nil {
-		c.invalid("page.after is not a cursor: send the endCursor of the page before")
+		c.invalid("that is not a cursor: send a page's endCursor as page.after, or its startCursor as page.before")
 	}
 	return place
 }

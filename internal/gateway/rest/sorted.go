@@ -75,8 +75,8 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int, before bool) {
 			a.byValue = a.byValue || by.Field == api.FieldValue
 		}
 	}
-	if op.From != nil && int(op.From.SortFields) != len(a.fields) {
-		c.invalid("page.after is the cursor of a search in another order: send the same sort with each page")
+	if from := op.From; from != nil && (int(from.SortFields) != len(a.fields) || before && (from.ByEnd || from.EndedAt != 0)) {
+		c.invalid("the cursor is that of a search in another order: send the same sort with each page")
 	}
 	if len(a.fields) > 0 || skip > 0 || before || len(a.passOver) > 0 {
 		c.arrangement = &a

@@ -34,7 +34,7 @@ func BenchmarkShipment(b *testing.B) {
 	source.Call = func(context.Context, string, string, []byte) ([]byte, error) { return page, nil }
 	b.ReportAllocs()
 	for b.Loop() {
-		if f, err := c.judge(b.Context(), recorded, new(root)); f != nil || err != nil {
+		if f, _, err := c.judge(b.Context(), recorded, new(root)); f != nil || err != nil {
 			b.Fatal(f, err)
 		}
 	}

@@ -29,22 +29,28 @@ type comparison struct {
 }
 
 type moveID struct {
-	instance       uint64
-	event, element string
+	instance               uint64
+	event, element, signal string
 }
 
-func (m move) id() moveID { return moveID{m.member.Key, m.event.Type, m.event.ElementId} }
+func (m move) id() moveID {
+	id := moveID{instance: m.member.Key, event: m.event.Type, element: m.event.ElementId}
+	if id.event == "SIGNAL_THROWN" {
+		id.signal = m.event.Name
+	}
+	return id
+}
 
 // compare returns nil if the candidate takes the baseline's path and ends with its variables. Timers fire up to until.
-func compare(baseline *run, candidate *Candidate, stubs map[string][]byte, until int64) *Finding {
+func compare(baseline *run, candidate *Candidate, stubs map[string][]byte, until int64) (f *Finding, isAffected bool) {
 	c := &comparison{run: newRun(baseline.record, baseline.files), stubs: stubs, owed: map[moveID]int{}}
 	c.baseline = baseline
 	c.candidate = candidate
-	f := c.runUntil(until)
+	f = c.runUntil(until)
 	if f != nil && f.Verdict == Different && (c.mayDraw || baseline.mayDraw) {
-		return undecided(f.Process, f.Element, "it differs, but a model draws random values, which change with any change of the model")
+		f = undecided(f.Process, f.Element, "it differs, but a model draws random values, which change with any change of the model")
 	}
-	return f
+	return f, c.isAffected
 }
 
 func (c *comparison) runUntil(until int64) *Finding {
@@ -83,11 +89,42 @@ func (c *comparison) advance(to int64) *Finding {
 		if timer == nil || timer.dueAt > to {
 			return nil
 		}
+		if f := c.earlyTask(); f != nil {
+			return f
+		}
 		c.shifted = true
 		c.now = max(c.now, timer.dueAt)
 		c.note(owner, c.runner.FireTimer(owner.Instance, c.cause(), timer.version))
 		c.settle()
 	}
+}
+
+// earlyTask finds an open task that began before the baseline's. The time of its recorded result would make it seem slower than it was.
+func (c *comparison) earlyTask() *Finding {
+	for _, m := range c.members {
+		for w := range m.Waits() {
+			if b := m.waits[w.ID]; b != nil && isTask(w) {
+				if twin := c.baseline.begun[b.occurrence]; twin != nil && b.opened < twin.opened {
+					return undecided(m.Model.ID, b.element, begunEarlier)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func isTask(w *process.Wait) bool { return w.Kind == process.JobWait || w.Kind == process.UserTaskWait }
+
+// replacesTask reports whether a task stands in the place of another of the baseline, as it does with a new job type.
+// A stub would put the candidate ahead of that task's recorded result.
+func (c *comparison) replacesTask(b *begun) bool {
+	for o, other := range c.baseline.begun {
+		if o.instance == b.instance && o.element == b.element && other.listener == b.listener && c.begun[o] == nil &&
+			(o.event == "JOB_CREATED" || o.event == "USER_TASK_CREATED") {
+			return true
+		}
+	}
+	return false
 }
 
 // followsRecord reports whether the baseline had a timer, which may be nil, with the same due time up to the latest input.
@@ -122,7 +159,9 @@ func (c *comparison) surveyWaits() (owner *member, first *begun, unknown *Findin
 					first = b
 				}
 			case unknown != nil || isStubbed && stub == nil:
-			case (w.Kind == process.JobWait || w.Kind == process.UserTaskWait) && !c.lasts(twin):
+			case isTask(w) && twin == nil && c.replacesTask(b):
+				unknown = undecided(m.Model.ID, b.element, replaced)
+			case isTask(w) && !c.lasts(twin):
 				unknown = undecided(m.Model.ID, b.element, noResult)
 			case (w.Kind == process.MessageWait || w.Kind == process.SignalWait) && (!c.lasts(twin) || twin.opened > c.taken):
 				unknown = undecided(m.Model.ID, b.element, "the record cannot tell whether "+w.Name+" would have come, as it did not wait for it then")
@@ -132,7 +171,11 @@ func (c *comparison) surveyWaits() (owner *member, first *begun, unknown *Findin
 	return owner, first, unknown
 }
 
-const noResult = "the task has no recorded result, and no stub"
+const (
+	noResult     = "the task has no recorded result, and no stub"
+	replaced     = "the record has the result of another task at this element"
+	begunEarlier = "the task begins earlier than it did, so the record cannot tell whether it would have ended before a timer"
+)
 
 // applyStubs ends each wait that the baseline does not have and that has a stub.
 func (c *comparison) applyStubs() {
@@ -151,6 +194,7 @@ func (c *comparison) applyStubs() {
 func (c *comparison) applyStub(m *member, w *process.Wait, b *begun) (applied bool) {
 	var step []byte
 	switch doc := c.stubs[b.element]; {
+	case c.replacesTask(b):
 	case w.Kind == process.JobWait:
 		step, _ = c.runner.CompleteJob(m.Instance, c.cause(), &api.CompleteJob{JobKey: b.key, Variables: bytes.Clone(doc)})
 	case w.Kind == process.UserTaskWait:
@@ -203,7 +247,7 @@ func (c *comparison) hasNewWait() bool {
 
 func (m *member) awaitsResultAt(element string) bool {
 	for w := range m.Waits() {
-		if (w.Kind == process.JobWait || w.Kind == process.UserTaskWait) && w.ElementID() == element {
+		if isTask(w) && w.ElementID() == element {
 			return true
 		}
 	}
@@ -247,6 +291,8 @@ func describe(e *api.Event) string {
 		return "interrupts it"
 	case "INCIDENT_RAISED":
 		return "has the incident " + e.Name
+	case "SIGNAL_THROWN":
+		return "throws the signal " + e.Name
 	case "INSTANCE_COMPLETED":
 		return "completes the instance"
 	}

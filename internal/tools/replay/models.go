@@ -18,7 +18,8 @@ type file struct {
 	processes []*bpmn.Process
 	decisions *dmn.Graph
 	// mayDraw says that it may call FEEL's random functions.
-	mayDraw bool
+	mayDraw     bool
+	isCandidate bool
 }
 
 var randomCall = regexp.MustCompile(`\b(uuid|random\s+number)\s*\(`)
@@ -74,6 +75,7 @@ func ParseCandidate(resources []*api.Resource) (*Candidate, error) {
 		if err != nil {
 			return nil, err
 		}
+		f.isCandidate = true
 		for _, p := range f.processes {
 			c.processes[p.ID] = f
 		}

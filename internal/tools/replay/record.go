@@ -72,6 +72,8 @@ type input struct {
 	target occurrence
 	// timers are those that a TIMER_FIRED may have been. The baseline makes the first that is open the target.
 	timers []occurrence
+	// isOwn says that the baseline had already terminated itself, so that nobody canceled it.
+	isOwn bool
 }
 
 // A record is a call hierarchy's history, prepared for runs.
@@ -181,7 +183,7 @@ func triggerOf(inst *Instance) *api.Event {
 // isOnPath reports whether an event counts as a part of an instance's path.
 func isOnPath(e *api.Event) bool {
 	switch e.Type {
-	case "ELEMENT_ACTIVATED", "ELEMENT_COMPLETED", "ELEMENT_TERMINATED", "INCIDENT_RAISED", "INSTANCE_COMPLETED", "INSTANCE_TERMINATED":
+	case "ELEMENT_ACTIVATED", "ELEMENT_COMPLETED", "ELEMENT_TERMINATED", "INCIDENT_RAISED", "SIGNAL_THROWN", "INSTANCE_COMPLETED", "INSTANCE_TERMINATED":
 		return true
 	}
 	return false

@@ -72,7 +72,7 @@ func Run(ctx context.Context, source Source, c Config) (*Report, error) {
 	for range max(1, c.Parallel) {
 		group.Go(func() error {
 			for root := range roots {
-				f, err := c.judge(ctx, recorded, root)
+				f, isAffected, err := c.judge(ctx, recorded, root)
 				if errors.Is(err, ErrUnreadable) {
 					f = undecided(root.ProcessID, "", ErrUnreadable.Error())
 				} else if err != nil {
@@ -80,6 +80,9 @@ func Run(ctx context.Context, source Source, c Config) (*Report, error) {
 				}
 				mutex.Lock()
 				report.add(f, Example{root.BusinessID, root.Key}, c.Examples)
+				if f == nil && !isAffected {
+					report.Unaffected++
+				}
 				if c.Progress != nil {
 					c.Progress(report.Replayed)
 				}
@@ -143,21 +146,22 @@ func isSampled(key uint64, share float64) bool {
 }
 
 // judge returns nil for an instance that the candidate runs in the same way.
-func (c *Config) judge(ctx context.Context, recorded *library, root *Instance) (*Finding, error) {
+func (c *Config) judge(ctx context.Context, recorded *library, root *Instance) (_ *Finding, isAffected bool, _ error) {
 	if err := recorded.source.Read(ctx, root); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	rec, f := prepare(root)
 	if f != nil {
-		return f, nil
+		return f, false, nil
 	}
 	files, err := recorded.filesOf(ctx, rec)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	baseline, f := runBaseline(rec, files)
 	if f != nil {
-		return f, nil
+		return f, false, nil
 	}
-	return compare(baseline, c.Candidate, c.Stubs, c.Now.UnixMilli()), nil
+	f, isAffected = compare(baseline, c.Candidate, c.Stubs, c.Now.UnixMilli())
+	return f, isAffected, nil
 }

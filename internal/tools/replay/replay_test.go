@@ -133,7 +133,9 @@ func TestWhatEachKindOfChangeLeadsTo(t *testing.T) {
 		"a new task":           {"start -> pack", weigh, "", "0 same; 3 UNDECIDED at delivery/weigh" + noResult},
 		"an empty stub":        {"start -> pack", weigh, "weigh={}", "3 same"},
 		"a stub with a value":  {"start -> pack", weigh, `weigh={"kg": 1}`, "2 same; 1 DIFFERENT at delivery/weigh: the path is the same, but the variable kg is not"},
-		"another job type":     {"job pack", "job wrap", "", "0 same; 3 UNDECIDED at delivery/pack" + noResult},
+		"another job type":     {"job pack", "job wrap", "", "0 same; 3 UNDECIDED at delivery/pack: " + replaced},
+		"that, with a stub":    {"job pack", "job wrap", `pack={"kg": 3}`, "0 same; 3 UNDECIDED at delivery/pack: " + replaced},
+		"a stubbed listener":   {"job pack", "job pack; listen start audit", "pack={}", "3 same"},
 		"another script":       {"kg * 2", "kg * 3", "", "1 same; 2 DIFFERENT at delivery/price: the path is the same, but the variable fee is not"},
 		"a failing script":     {"kg * 2", "assert(kg, kg > 5)", "", "1 same; 2 DIFFERENT at delivery/price: only the candidate has the incident EXTRACT_VALUE_ERROR"},
 		"a random value":       {"kg * 2", "uuid()", "", "1 same; 2 UNDECIDED at delivery/price: it differs, but a model draws random values, which change with any change of the model"},
@@ -228,4 +230,63 @@ heavy -> rest`
 	require.Equal(t, "4 same; 1 DIFFERENT at p/heavy: the candidate cannot be started in this way", with("kg > 5", "kg > 6"))
 	require.Equal(t, "4 same; 1 DIFFERENT at p/ordered: the candidate cannot be started in this way", with("message order", "message purchase"))
 	require.Equal(t, "5 same", with("P1D", "P2D"), "the moved timer has the same time, and the others are not due")
+}
+
+func TestATaskThatBeginsEarlierIsNotTakenToMissItsDeadline(t *testing.T) {
+	const sketch = "rest: intermediateCatchEvent; duration PT1H\npack: serviceTask; job pack\nlate: boundaryEvent; on pack; duration PT5M\n" +
+		"start -> rest -> pack -> end\nlate -> late-end"
+	e := newEngine(t, model("p", sketch))
+	key := e.start("p", "prompt", `{}`)
+	e.jump(time.Hour)
+	require.True(t, e.endAt(key, "pack", `{}`))
+	with := func(rest string) string {
+		return outline(e.replay(e.config(model("p", strings.Replace(sketch, "PT1H", rest, 1)))))
+	}
+	require.Equal(t, "1 same", with("PT58M"))
+	require.Equal(t, "0 same; 1 UNDECIDED at p/pack: "+begunEarlier, with("PT10M"))
+}
+
+func TestRecordedFailuresSayNothingOfAJobWithOtherRetries(t *testing.T) {
+	const sketch = "work: serviceTask; with taskDefinition type work retries %d\nstart -> work -> end"
+	e := newEngine(t, model("p", fmt.Sprintf(sketch, 3)))
+	e.start("p", "untried", `{}`)
+	key := e.start("p", "retried", `{}`)
+	e.must("POST", fmt.Sprintf("/v2/jobs/%d/failure", e.waits(key)[0].Key), `{"retries": 2}`)
+	require.True(t, e.endAt(key, "work", `{}`))
+	require.Equal(t, "2 same", outline(e.replay(e.config(model("p", fmt.Sprintf(sketch, 3))))))
+	require.Equal(t, "1 same; 1 UNDECIDED at p/work: the recorded JOB_FAILED no longer applies", outline(e.replay(e.config(model("p", fmt.Sprintf(sketch, 1))))))
+}
+
+func TestABindingToTheDeploymentTakesTheCandidateOnlyWithItsCaller(t *testing.T) {
+	caller := model("p", "judge: businessRuleTask; with calledDecision decisionId lane resultVariable lane bindingType deployment\n"+
+		"call: callActivity; with calledElement processId child bindingType deployment\nstart -> judge -> call -> end")
+	child := model("child", "start -> end")
+	otherChild := model("child", "start -> other-end")
+	e := newEngine(t, caller, child, decision(lanes(800)))
+	e.start("p", "bound", `{"value": 500}`)
+	alone := e.replay(e.config(otherChild, decision(lanes(150))))
+	require.Equal(t, "1 same", outline(alone))
+	require.Equal(t, 1, alone.Unaffected)
+	require.Equal(t, 1, e.replay(e.config(caller, otherChild, decision(lanes(800)))).Different)
+	require.Equal(t, 1, e.replay(e.config(caller, child, decision(lanes(150)))).Different)
+}
+
+func TestAnotherThrownSignalIsADifference(t *testing.T) {
+	const sketch = "fork: parallelGateway\ncatch: intermediateCatchEvent; signal go\nwork: serviceTask; job work\nthrow: intermediateThrowEvent; signal %s\n" +
+		"start -> fork -> catch -> end\nfork -> work -> throw -> other-end"
+	e := newEngine(t, model("p", fmt.Sprintf(sketch, "go")))
+	key := e.start("p", "own", `{}`)
+	e.jump(0)
+	require.True(t, e.endAt(key, "work", `{}`))
+	require.Equal(t, "1 same", outline(e.replay(e.config(model("p", fmt.Sprintf(sketch, "go"))))))
+	require.Equal(t, "0 same; 1 DIFFERENT at p/throw: only the candidate throws the signal stop", outline(e.replay(e.config(model("p", fmt.Sprintf(sketch, "stop"))))))
+}
+
+func TestAnInstanceThatTerminatedItselfWasNotCanceled(t *testing.T) {
+	const sketch = "rest: intermediateCatchEvent; duration %s\nwork: serviceTask; job work\nstart -> rest -> work -> end"
+	e := newEngine(t, model("p", fmt.Sprintf(sketch, "PT1M")))
+	e.must("POST", "/v2/process-instances", `{"processDefinitionId": "p", "runtimeInstructions": [{"type": "TERMINATE_PROCESS_INSTANCE", "afterElementId": "rest"}]}`)
+	e.jump(time.Minute)
+	e.jump(time.Hour)
+	require.Equal(t, "1 same", outline(e.replay(e.config(model("p", fmt.Sprintf(sketch, "PT2M"))))))
 }

@@ -45,11 +45,13 @@ type Group struct {
 
 // A Report counts each call hierarchy once. Its groups have the differences first, and among those the largest.
 type Report struct {
-	Replayed  int      `json:"replayed"`
-	Same      int      `json:"same"`
-	Different int      `json:"different"`
-	Undecided int      `json:"undecided"`
-	Groups    []*Group `json:"groups"`
+	Replayed  int `json:"replayed"`
+	Same      int `json:"same"`
+	Different int `json:"different"`
+	Undecided int `json:"undecided"`
+	// Unaffected counts those of the same that ran none of the candidate's files.
+	Unaffected int      `json:"unaffected"`
+	Groups     []*Group `json:"groups"`
 
 	byFinding map[Finding]*Group
 	// files has one for each process with a finding, to draw it.

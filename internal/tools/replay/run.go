@@ -38,6 +38,8 @@ type run struct {
 	turn, work, steps int
 	// mayDraw says that a file which it has used may call FEEL's random functions.
 	mayDraw bool
+	// isAffected says that it has used a file of the candidate.
+	isAffected bool
 	// stop is why the run cannot go on.
 	stop *Finding
 }
@@ -47,6 +49,7 @@ type member struct {
 	*process.Instance
 	// recorded is nil if the record has no such instance.
 	recorded *Instance
+	file     *file
 	events   []*api.Event
 	waits    map[uint64]*begun
 	// signalled has the pairs of a signal and a wait that have met.
@@ -59,6 +62,9 @@ type begun struct {
 	// version is that of its event, and so the ID of its wait.
 	version, key uint64
 	dueAt        int64
+	// retries and listener are those of a job.
+	retries  int32
+	listener api.ListenerEvent
 	// opened and closed are values of run.taken. closed means nothing while it is open.
 	opened, closed int
 	isOpen         bool
@@ -92,11 +98,19 @@ func (r *run) giveUp(m *process.Instance, element, format string, args ...any) {
 }
 
 func (r *run) join(key uint64, f *file, id string, recorded *Instance) *member {
-	m := &member{Instance: process.New(key, f.process(id)), recorded: recorded, waits: map[uint64]*begun{}, signalled: map[[2]uint64]bool{}}
-	r.mayDraw = r.mayDraw || f.mayDraw
+	m := &member{Instance: process.New(key, f.process(id)), recorded: recorded, file: f, waits: map[uint64]*begun{}, signalled: map[[2]uint64]bool{}}
+	r.use(f)
 	r.members = append(r.members, m)
 	r.byKey[key] = m
 	return m
+}
+
+// use notes what a run with a file, which may be nil, depends on.
+func (r *run) use(f *file) {
+	if f != nil {
+		r.mayDraw = r.mayDraw || f.mayDraw
+		r.isAffected = r.isAffected || f.isCandidate
+	}
 }
 
 // note takes in a step that a member has made, and goes on with it for as long as it has only paused.
@@ -131,7 +145,10 @@ func (r *run) noteEvents(m *member, step []byte) {
 			r.reopen(m, e)
 		}
 		if o, begins := r.count.next(m.Key, e); begins {
-			b := &begun{occurrence: o, version: e.Version, key: e.Key, dueAt: e.DueAt, opened: r.taken, closed: r.taken, isOpen: m.Wait(e.Version) != nil}
+			b := &begun{
+				occurrence: o, version: e.Version, key: e.Key, dueAt: e.DueAt, retries: e.Retries, listener: e.ListenerEvent,
+				opened: r.taken, closed: r.taken, isOpen: m.Wait(e.Version) != nil,
+			}
 			r.begun[o] = b
 			m.waits[e.Version] = b
 		}

@@ -26,7 +26,7 @@ func (r *run) call(parent *member, caller process.Caller, binding bpmn.Binding, 
 		key = b.child.Key
 		f = r.files[b.child.DefinitionKey]
 	}
-	if r.candidate != nil {
+	if r.reachesCandidate(parent, binding) {
 		if own := r.candidate.processes[id]; own != nil && takes(binding, own.process(id).VersionTag) {
 			f = own
 		}

@@ -8,6 +8,11 @@ import (
 // takes reports whether a binding can lead to a version that has some tag.
 func takes(b bpmn.Binding, tag string) bool { return b.Type != bpmn.ByVersionTag || b.Tag == tag }
 
+// reachesCandidate reports whether a member's binding can lead to the candidate's files. Those are another deployment than a recorded caller's.
+func (r *run) reachesCandidate(caller *member, b bpmn.Binding) bool {
+	return r.candidate != nil && (b.Type != bpmn.SameDeployment || caller.file.isCandidate)
+}
+
 func (r *run) decide(m *member, waitID uint64) {
 	w := m.Wait(waitID)
 	if w == nil {
@@ -20,7 +25,7 @@ func (r *run) decide(m *member, waitID uint64) {
 	if r.stop != nil {
 		return
 	}
-	r.mayDraw = r.mayDraw || f != nil && f.mayDraw
+	r.use(f)
 	r.note(m, r.runner.Decide(m.Instance, r.cause(), waitID, 1, 1, f.decision(w.Name)))
 }
 
@@ -42,7 +47,7 @@ func (r *run) fileOfDecision(m *member, w *process.Wait) *file {
 	fits := func(f *file) bool {
 		return f.decision(w.Name) != nil && takes(w.Binding(), f.decision(w.Name).VersionTag)
 	}
-	if r.candidate != nil && fits(r.candidate.decisions[w.Name]) {
+	if r.reachesCandidate(m, w.Binding()) && fits(r.candidate.decisions[w.Name]) {
 		return r.candidate.decisions[w.Name]
 	}
 	at := decisionAt(m.Key, w.ElementID(), w.Name)

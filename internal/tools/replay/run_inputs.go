@@ -63,8 +63,13 @@ func (r *run) give(in *input) bool {
 	if m == nil {
 		return false
 	}
-	if m.State != api.State_ACTIVE || m.Terminating() && in.Type == "INSTANCE_TERMINATING" {
-		return in.Type == "INSTANCE_TERMINATED" || in.Type == "INSTANCE_TERMINATING" // It may have terminated itself.
+	terminates := in.Type == "INSTANCE_TERMINATED" || in.Type == "INSTANCE_TERMINATING"
+	isOver := m.State != api.State_ACTIVE || m.Terminating() && in.Type == "INSTANCE_TERMINATING"
+	if r.baseline == nil {
+		in.isOwn = terminates && isOver
+	}
+	if isOver || in.isOwn {
+		return terminates
 	}
 	if in.Type == "USER_TASK_ASSIGNED" || in.Type == "USER_TASK_UPDATED" { // Only listeners could turn these into a difference.
 		element := m.Model.Element(in.ElementId)
@@ -96,7 +101,9 @@ func (r *run) stepFor(m *member, in *input) (step []byte) {
 	case "JOB_COMPLETED":
 		step, _ = r.runner.CompleteJob(inst, c, &api.CompleteJob{JobKey: key, Variables: in.Variables})
 	case "JOB_FAILED": // A back-off only delays the next recorded result.
-		step, _ = r.runner.FailJob(inst, c, &api.FailJob{JobKey: key, Retries: in.Retries, ErrorMessage: in.ErrorMessage, Variables: in.Variables})
+		if r.hasRecordedRetries(in.target) {
+			step, _ = r.runner.FailJob(inst, c, &api.FailJob{JobKey: key, Retries: in.Retries, ErrorMessage: in.ErrorMessage, Variables: in.Variables})
+		}
 	case "JOB_ERROR_THROWN":
 		step, _ = r.runner.ThrowError(inst, c, &api.ThrowError{JobKey: key, ErrorCode: in.Name, ErrorMessage: in.ErrorMessage, Variables: in.Variables})
 	case "INCIDENT_RESOLVED": // Each recorded failure has its own count of retries, so updates of that are left out.
@@ -132,6 +139,16 @@ func (r *run) stepFor(m *member, in *input) (step []byte) {
 		}
 	}
 	return step
+}
+
+// hasRecordedRetries reports whether a job began with as many retries as in the record. Its worker has counted down from those.
+func (r *run) hasRecordedRetries(job occurrence) bool {
+	if r.baseline == nil {
+		return true
+	}
+	ours := r.begun[job]
+	twin := r.baseline.begun[job]
+	return ours != nil && twin != nil && ours.retries == twin.retries
 }
 
 // waitFor returns the oldest wait at the element of a message or signal, or nil. A signal reaches each wait once.
