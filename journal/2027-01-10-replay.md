@@ -68,13 +68,14 @@ One HTTP request and one page of JSON for each instance stand in the way. The ne
 
 ## What is left
 
-- The effect on the main job's p99 has not been measured, and nothing paces the reads but `--parallel`.
-- The run of 100,000 mixed instances under kills has not been made.
+[An independent check](runs/2027-01-10-check-of-replay-and-paging-back.md) mended six wrong verdicts, and has the run of 100,000 mixed instances.
+
+- Nothing paces the reads but `--parallel`.
 - Modifications and migrations always leave an instance undecided, even where they would still apply, because the API's events do not show their
   instructions. So do suspensions, ad-hoc requests, requests that task listeners judge, starts with `startBefore`, and calls that failed.
 - Cluster variables have no history, and no flag supplies them.
 - `now()` is the time of the input for a whole run. If the shard took part of that run in a later commit and stored the time, the instance is undecided.
 - A cluster is read by one search and by instance, not shard by shard. The keys of all roots are kept in memory.
 - `--backup` takes only the latest backup of a place, and was not tried on S3 or on a restored cluster's.
-- Tokens with limited rights were tested only by a mocked 403. Bindings by version tag have no test of their own.
+- Bindings by version tag have no test of their own.
 - The diagram shows ids, not names, and only the first plane of a process.

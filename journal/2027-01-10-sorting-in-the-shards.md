@@ -76,7 +76,7 @@ A sorted answer now has two such lists, one in each cursor.
 - Any other order, such as by `dueDate`, reads every candidate, and gets 413 when that takes too long. So does a second field, if most tasks have one priority.
 - An old entry keeps its shard from using the priorities until that instance has a step, or the view is rebuilt. Nothing starts such a rebuild.
 - [busy-instance-refuses-sort](bugs/2027-01-09-busy-instance-refuses-sort.md) is still open. A shard must still take a changed instance back to the answer's position.
-- `page.before` is tested against a stand-in for the shards, and its flag against one view. It has not run on real nodes, in the simulator or with Camunda's clients.
+- `page.before` has [run on real nodes](runs/2027-01-10-check-of-replay-and-paging-back.md), but not in the simulator or with Camunda's clients.
   It is refused in the order of instances' `endDate`, whose unended instances come last in either direction.
 - Counts by element and one indexed variable are not built. The index has only a 32-bit hash of each value and no counter, so it can neither name a group
   nor keep two apart. They need either counted terms with the values themselves, which every step of an indexed process would pay for, or a tally that reads each instance.
