@@ -19,11 +19,44 @@ It fits in the first of a replica's four stored words, which leaves 24 bits for 
 **A second loss,** which the extended model found at seed 2290, and which we did not try on real nodes. X is down. A moves and takes B's testimony, B moves, and B's empty disk confirms A's claim. Both former disks then know of nothing, and go on with X.
 In a group with an arbiter, a replica that does not run yet now drops the testimony of a peer that turns out to have lost its disk.
 
-**What remains.** Parties that move onto copies of their disks at the same time, and return, are [two older copies](2027-01-02-two-older-copies.md).
-A review found that this takes no reboot and no restored `--state-dir`, so **it is listed again.** The fix had changed its test to move onto empty disks, and to pause for 2 s after each move.
-With copies of the data folders and no pause, 24 acknowledged starts are still denied. With the pause none is, and on empty disks without it B waits.
-The likely cause, which was not traced, is that C goes down before it has stored the arbiter's new incarnation, while B may rely on the copy as intact.
-
 **Tests.** `TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing` in the simulation, and in the model two planted mistakes and `TestOnlyTheDiskThatTestifiedConfirmsAClaim`.
 `TestAnyPartiesMayReturnToFormerMachines` found nothing in 24,000 seeds. It is weak, since in 2,000 it found one of the two mistakes once, and the other never.
 Its first form failed at seed 1039, because it returned to a snapshot of a machine that had run since, which is an older copy. On real nodes, the script now waits and denies nothing.
+
+## Moves onto copies
+
+That fix had changed its test to move onto empty disks, and to pause for 2 s after each move. A review found that the original, with copies of the data folders and no pause, still denied 24 acknowledged starts.
+
+**Cause, from a trace of that test.** The spare's X said that it was ready before its first poll, which leaves at the first tick, 100 ms after its start. So C was killed and B's disk was left with no trace of X's move.
+B's copy then relied on A and on X's copy, which was intact but no witness. X raised its incarnation from 2 to 4 only after that, with A and B's copy. The three former disks all still said 2.
+A replica's node has always been ready only once its peers had stored its incarnation. An arbiter's was the exception, so an operator who moved one node at a time had in fact moved two at once.
+
+**The rule.** A node is ready only once the arbiters that it started with are verified. Two replicas have then stored their incarnations, and any three parties include one of those.
+The arbiters of later groups do not count, so a move does not fail the probe. Nor does the rule change what the node tells clients about its fitness. The protocol and the stored data are unchanged.
+
+**It protects only an operator who waits for `/readyz`,** as the guarantees ask. The test has always waited for that, and now waits longer because the node does. No rule can do more:
+
+| | First history | Second history | Third history |
+|---|---|---|---|
+| At first | C is down, and B and X stop. | The same. | The same. |
+| Then | B and X reboot, and commit with A. | Copies of their disks start on other machines. | Nothing. |
+| At last | | A stops, and B, C and X start on the former disks. | The same. |
+
+The first must commit, or a shard would not outlast a loss of power after which one machine stays down. Every party that runs sees the same in the second, so that commits too.
+The third must go on, since three of four have only been restarted. B, C and X hold the same there as in the second, marks included, so that goes on too, without the commits.
+Without an arbiter, put C in X's place and leave nobody down at first. Both demands then hold as well: a group returns from two reboots, and two replicas that were only restarted go on without the third.
+So this is [two older copies](2027-01-02-two-older-copies.md), whose entry now names it.
+
+The proof needs a copy that cannot be told from a reboot. That holds if `--state-dir` is copied too or is off. **If that folder stays behind, the copy could be told,** and the proof holds only as long as a node may reboot with an empty one and count as intact, as it does today.
+
+| Option | Verdict |
+|---|---|
+| A replica relies only on an arbiter that is a witness | It gives up the first history. |
+| The arbiter polls at once instead of at the first tick | It only narrows the window. |
+| A data folder without its `--state-dir` counts as lost | Not built. It would end overlapping moves that leave that folder behind, but not the original test, which keeps it. A cluster whose nodes all lose that folder would wait for an operator. |
+| Ready only once verified | Chosen. A node that restarts while a shard that it arbitrates has fewer than two witnesses is not ready, and says so. |
+
+**Tests.** The simulation's test is an ordinary one again, with its timing, disks and seed unchanged. Its form from before 5bf6f507, which keeps `--state-dir`, passed when run once by hand.
+`TestAWipedArbiterStandsInAsSoonAsItsNodeIsReady` is new, and both fail without the rule. `TestTwoMovesOntoCopiesAtOnceAreTwoOlderCopies` shows the limit with and without an arbiter.
+The model now has readiness and moves onto copies. A script finds the planted mistake, and so do its random runs, at seed 39. Their first form, in which parties returned to any machine at any time, missed it in 2,000 seeds.
+`TestTwoMovesOntoCopiesAtOnceLeaveNoTrace` compares the disks of the second and third histories.

@@ -4,11 +4,11 @@
 
 ## Finds
 
-The first is mended in part, and the second has an expected failure. The [journal of documents](../2027-01-10-documents.md#two-wrong-answers-that-a-check-found) has what became of the last two.
+The first is mended, and the second has an expected failure. The [journal of documents](../2027-01-10-documents.md#two-wrong-answers-that-a-check-found) has what became of the last two.
 
 **An arbiter on its former machine lost writes.** A, B and C have the arbiter X. X moves to a spare machine. C is killed, B moves to a spare machine, and commits 20 starts with A. A then goes down, B and X return to their former machines,
 and C starts. All 20 got 404, in two of two runs, and still did when A was back. Nothing was rebooted or copied, and every `--state-dir` was sound. If X never moves, the shards wait for A and keep all.
-It is [mended in part](../bugs/2027-01-10-arbiter-on-former-machine.md).
+It is [mended](../bugs/2027-01-10-arbiter-on-former-machine.md).
 
 **floor-outlives-replica stops shards.** With A and B down, C logs entries alone. B restarts, and takes those as its floor. C is killed within a second, and A starts. A, B and X then had no leader for 25 s in two runs, until B was restarted again.
 Without an arbiter, B trusts its mark and they serve at once. The arbiter's entry had seen this in its model, but it was not listed. A random run also met such a wait with C wiped instead, which its true disk ended. We take that for the same cause, but did not trace it.
@@ -59,6 +59,6 @@ Three runs were spoilt by our harness, and repeated. One upgrade lacked `millrac
 
 ## Leads left
 
-- An arbiter's node is ready before it has had its testimony, so `/readyz` does not show when the next node may be wiped.
+- An arbiter's node is ready before it has had its testimony, so `/readyz` does not show when the next node may be wiped. That has been [mended since](../bugs/2027-01-10-arbiter-on-former-machine.md#moves-onto-copies).
 - Arbiters during an upgrade, with zones, and with loss of unsynced writes. Documents in S3, and watchers after an accepted loss, on real nodes.
 - `Arbitration.pipelined` holds the peer that has testified, and has nothing to do with pipelining.

@@ -28,6 +28,7 @@ const (
 	arbiterBelievesRestarted mistake = "the arbiter believes a replica that has only restarted"
 	arbitersClaimIsForgotten mistake = "a replica does not keep the arbiter's incarnation"
 	reportsOmitArbiter       mistake = "a report does not name the arbiter's incarnation"
+	arbiterIsReadyAtOnce     mistake = "the arbiter is ready before it has had its testimony"
 )
 
 // A partyDisk is all that a party stores. The arbiter uses only note and intact.
@@ -143,6 +144,14 @@ func (q *quartet) save(i int) {
 	}
 	p.older = p.older && !isVerified
 	p.lost = p.lost && !isVerified
+}
+
+// ready reports whether a party tells an operator to go on to the next.
+func (q *quartet) ready(i int) bool {
+	if i == fourth {
+		return q.arbiter.Verified() || q.mistake == arbiterIsReadyAtOnce
+	}
+	return q.parties[i].machine.Phase() == Verified
 }
 
 func (p *party) enter(term uint64) {

@@ -283,6 +283,15 @@ func TestTheModelCatchesABrokenRuleOfTheArbiter(t *testing.T) {
 			q.moveTo(x, 1)
 			q.moveTo(b, 1)
 		},
+		arbiterIsReadyAtOnce: func(q *quartet) {
+			for _, i := range []int{x, b} {
+				q.moveWithCopy(i, 2)
+				require.True(t, q.awaitReady(i, c))
+			}
+			require.True(t, q.heal(c))
+			q.moveTo(x, 1)
+			q.moveTo(b, 1)
+		},
 		reportsOmitArbiter: func(q *quartet) {
 			q.moveTo(x, 2)
 			q.talk(a, c, x)

@@ -439,6 +439,26 @@ func (h *Host) arbiterOf(group uint64) *arbiter {
 	return nil
 }
 
+func (h *Host) verifiedArbiters() (groups []uint64) {
+	for _, a := range h.arbiters {
+		if a.machine.Verified() {
+			groups = append(groups, a.ID)
+		}
+	}
+	return groups
+}
+
+// UnverifiedArbiters returns the groups whose arbiters on this node still need their replicas' testimony.
+func (hs *Hosts) UnverifiedArbiters() (groups []uint64) {
+	hs.reports[0].verifiedArbiters = hs.Control().verifiedArbiters()
+	for _, g := range hs.wanted.Arbitrated {
+		if !slices.Contains(hs.reports[hs.of(g.ID).lane].verifiedArbiters, g.ID) {
+			groups = append(groups, g.ID)
+		}
+	}
+	return groups
+}
+
 func (h *Host) arrangeArbiters() {
 	wanted := h.holdings.wanted
 	for _, group := range wanted.Arbitrated {

@@ -179,6 +179,8 @@ const staleAfter = time.Second
 type laneReport struct {
 	at       time.Duration
 	replicas []replicaReport
+	// verifiedArbiters are the groups whose arbiters on the lane have had their testimony.
+	verifiedArbiters []uint64
 	Scrubbed
 }
 
@@ -192,7 +194,7 @@ type replicaReport struct {
 }
 
 func (h *Host) report() laneReport {
-	report := laneReport{at: h.Runtime.Now(), Scrubbed: h.scrubber.Scrubbed}
+	report := laneReport{at: h.Runtime.Now(), verifiedArbiters: h.verifiedArbiters(), Scrubbed: h.scrubber.Scrubbed}
 	for _, r := range h.replicas {
 		report.replicas = append(report.replicas, replicaReport{
 			Status: h.StatusOf(r.ID), dormant: r.dormant(), trusted: h.Verified(r.ID), members: r.Replicas, loggedTime: r.clock.logged,

@@ -363,3 +363,19 @@ func TestThreeOfFourGoOnAfterAReplicaHasTakenItsFloorFromTheFourth(t *testing.T)
 		require.True(t, ready, "the shards wait, although two replicas and their arbiter are up")
 	})
 }
+
+func TestAWipedArbiterStandsInAsSoonAsItsNodeIsReady(t *testing.T) {
+	t.Parallel()
+	runScript(t, planOfThreeAndAnArbiter(1), func(w *world) {
+		b := w.nodes[1]
+		x := w.nodes[3]
+		starts := w.startWaiters()
+		w.comeBack(record.Reboot, x, nil)
+		w.must(w.eventually(10*time.Second, x.ready), "%s waits on its empty disk", x)
+		restartC := w.stop(record.Kill, w.nodes[2])
+		w.stop(record.Reboot, b)()
+		starts = w.mustServe(starts, b)
+		restartC()
+		w.mustServe(starts, w.nodes...)
+	})
+}

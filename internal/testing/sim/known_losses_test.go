@@ -172,6 +172,52 @@ func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 	}
 	require.Zero(t, denials(false, false), "the arbiter knows of B's later incarnation")
 	require.Zero(t, denials(true, false), "B and C know of the arbiter's")
-	denied := denials(true, true)
-	knownissue.Expect(t, "arbiter-on-former-machine", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
+	require.Zero(t, denials(true, true), "the arbiter was not ready before two replicas knew of its move")
+}
+
+// Two nodes move onto copies of their data folders at once, and commit with A. They return to their former machines while A is down.
+// No node that then runs has a trace of the move, whether or not the shard has an arbiter.
+func TestTwoMovesOntoCopiesAtOnceAreTwoOlderCopies(t *testing.T) {
+	t.Parallel()
+	for name, p := range map[string]plan{"two-replicas": reliablePlan(1, 3), "replica-and-arbiter": planOfThreeAndAnArbiter(1)} {
+		t.Run(name, func(t *testing.T) {
+			denied := 0
+			w := simulate(t, p, logs(), func(w *world) {
+				w.open()
+				w.awaitReady()
+				w.startWaiters()
+				b := w.nodes[1]
+				other := w.nodes[len(w.nodes)-1]
+				restartC := func() {}
+				if c := w.nodes[2]; c != other {
+					restartC = w.stop(record.Kill, c)
+				}
+				restart := w.stopAll(record.Kill, b, other)
+				formerOfB := b.disk.clone()
+				formerOfOther := other.disk.clone()
+				for _, n := range []*node{b, other} {
+					n.disk.replace(markDir, nil)
+					n.disk.replace(stateDir, nil)
+				}
+				restart()
+				w.must(w.eventually(10*time.Second, b.ready), "%s waits on the spare machine", b)
+				starts := w.startWaiters()
+
+				w.stop(record.Kill, w.nodes[0])
+				restart = w.stopAll(record.Kill, b, other)
+				b.disk = formerOfB
+				other.disk = formerOfOther
+				restart()
+				restartC()
+				w.sleep(10 * time.Second)
+				all(w, starts, func(c *record.Call) {
+					if read, _ := w.readJournal(b, c.Key, 1); read.Conclusive() && !read.OK() {
+						denied++
+					}
+				})
+			})
+			require.Empty(t, w.failures)
+			knownissue.Limit(t, "two-older-copies", "Should be zero", func(t testing.TB) { require.Zero(t, denied) })
+		})
+	}
 }
