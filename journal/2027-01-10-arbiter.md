@@ -159,7 +159,7 @@ The random runs of the model are weak. With 2,000 seeds each they find only six 
 ### Fault runs that failed
 
 - **The model's check of progress** found a replica that waited for a peer which had answered once and then died. It now turns to the arbiter there too.
-- **The same check** found a replica that had its floor from both peers, and waited for the dead one's uncommitted entries. That is as without an arbiter, and a restart ends it. The check now restarts such a replica, so this is open.
+- **The same check** found a replica that had its floor from both peers, and waited for the dead one's uncommitted entries. That is as without an arbiter, and a restart ends it. It now [recovers again by itself](bugs/2027-01-10-floor-outlives-replica.md).
 - **`TestSeedsWithMoves -arbiters -seed 1000000002`** had a timer 8 s late before the judge knew of arbiters, and has passed since.
 - **`TestADeadRelayCostsNoAnswer -arbiters`** found a leader that kept its lead while it was cut off from its arbiter and a follower was dead. It now passes the lead on.
 - **Two of 300 runs of `TestSeedsWithArbiters`** waited for an operator at their end. In one, a wiped arbiter had stored notes while nobody relied on it, so its true disk passed for an older copy. It now stores nothing then.
@@ -197,7 +197,7 @@ Paths are under `internal/`.
 ## What is left
 
 1. **Three zones get no arbiter,** which leaves out most large clusters. Since a note only grows, a majority of three independent arbiters, one in each zone, should do, with no Raft group among them. That would also remove most of the first price.
-2. Drop a silent arbiter sooner than `--replace-after`, and let a replica that is catching up turn to the arbiter.
+2. Drop a silent arbiter sooner than `--replace-after`, and end the wait for [a floor whose disk is lost](bugs/2027-01-10-floor-outlives-replica.md).
 3. Measure the score on a quiet machine. Then try a wait for the third replica that follows the batch interval, and the note for a whole term.
 4. Search the protocol exhaustively, with moves. Teach `promisecheck` about arbiters, and try an upgrade with `--arbiter`.
 5. Show arbiters in `millrace status` and the console, and add them to the Helm chart.

@@ -60,3 +60,12 @@ The proof needs a copy that cannot be told from a reboot. That holds if `--state
 `TestAWipedArbiterStandsInAsSoonAsItsNodeIsReady` is new, and both fail without the rule. `TestTwoMovesOntoCopiesAtOnceAreTwoOlderCopies` shows the limit with and without an arbiter.
 The model now has readiness and moves onto copies. A script finds the planted mistake, and so do its random runs, at seed 39. Their first form, in which parties returned to any machine at any time, missed it in 2,000 seeds.
 `TestTwoMovesOntoCopiesAtOnceLeaveNoTrace` compares the disks of the second and third histories.
+
+On four real nodes, X moved onto a copy, and C and B were killed as soon as X was ready. Without the rule, all 20 starts got 404 in the one run. With it they got 503 in both runs, also once A was back, since two disks were then known to be lost.
+The second run then brought back the spare machines' disks, and all 20 were found. X took 0.15 s to be ready without the rule, and 0.19 and 0.26 s with it.
+
+With this rule and [the one for floors](2027-01-10-floor-outlives-replica.md), these passed: the packages `raft/recovery` and `raft/replica`, 20,000 seeds each of the model's moves onto copies and of its random walk,
+the simulation's `-run Arbiter`, its `-run 'Ready|Drain' -short -arbiters`, and `TestSeeds` and `TestSeedsWithMoves` with `-arbiters -seeds 8`.
+
+**Left to do.** Nobody has reviewed the rule, the proof, or the wider wording of two-older-copies. The rest of the simulation and the end-to-end tests have not been run.
+No test shows the rule during an upgrade, a restore or a standby's promotion, or for a node that restarts in the middle of a move that cannot end.

@@ -4,7 +4,7 @@
 
 ## Finds
 
-The first is mended, and the second has an expected failure. The [journal of documents](../2027-01-10-documents.md#two-wrong-answers-that-a-check-found) has what became of the last two.
+The first is mended, and the second [in part](../bugs/2027-01-10-floor-outlives-replica.md). The [journal of documents](../2027-01-10-documents.md#two-wrong-answers-that-a-check-found) has what became of the last two.
 
 **An arbiter on its former machine lost writes.** A, B and C have the arbiter X. X moves to a spare machine. C is killed, B moves to a spare machine, and commits 20 starts with A. A then goes down, B and X return to their former machines,
 and C starts. All 20 got 404, in two of two runs, and still did when A was back. Nothing was rebooted or copied, and every `--state-dir` was sound. If X never moves, the shards wait for A and keep all.

@@ -452,6 +452,7 @@ func (q *quartet) heal(dead int) bool {
 	for round := range 40 {
 		for i := range q.parties {
 			if i != dead {
+				q.giveUpFloor(i, dead)
 				q.recover(i)
 				flush()
 			}
@@ -472,6 +473,14 @@ func (q *quartet) heal(dead int) bool {
 		}
 	}
 	return false
+}
+
+// giveUpFloor has a replica recover again if it waits for entries that only the dead one has.
+func (q *quartet) giveUpFloor(i, dead int) {
+	isDead := func(peer uint64) bool { return int(peer)-1 == dead }
+	if p := &q.parties[i]; i != fourth && p.machine.FloorIsOutOfReach(p.describeLog(), isDead) {
+		q.start(i)
+	}
 }
 
 // catchUpOnTerms stands for the answers to a pre-vote.

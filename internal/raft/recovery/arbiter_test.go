@@ -134,8 +134,7 @@ func TestAnyThreePartiesGoOn(t *testing.T) {
 		}
 		dead := int(seed % 4)
 		for i := range q.parties {
-			// A replica that has its floor from the dead one waits for that until it restarts, as it does without an arbiter.
-			if q.random.IntN(2) == 0 || q.parties[i].machine.Phase() == CatchingUp {
+			if q.random.IntN(2) == 0 {
 				q.parties[i].mark += 10
 				q.start(i)
 			}

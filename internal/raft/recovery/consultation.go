@@ -124,3 +124,16 @@ func (m *Machine) awaitsExcusedPeer() bool {
 	id := m.consultation.excused
 	return id != 0 && !m.peer(id).answered && m.third(id).last.Before(m.Floor())
 }
+
+// FloorIsOutOfReach reports whether the floor ends in entries that only an absent peer has, and that nobody has reported as committed.
+// The other peer and the arbiter can tell whether they were, but only to a new incarnation. So the caller may begin the recovery again, as at a restart.
+//
+// A replica that knows of a loss must remain a witness, and none may forget evidence against the logs at hand.
+func (m *Machine) FloorIsOutOfReach(log Log, absent Absent) bool {
+	holders := m.AbsentHolders(log, absent)
+	if m.phase != CatchingUp || m.durable.Disk != Founded || m.lossAccepted || len(holders) != 1 {
+		return false
+	}
+	other := m.third(holders[0])
+	return !absent(other.id) && other.disk == Founded && !m.discredits(other.last, log) && log.Last.Index >= m.common
+}

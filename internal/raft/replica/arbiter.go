@@ -126,7 +126,19 @@ func (r *Replica) tickConsultation() {
 		r.ticksUnverified = 0
 	case r.hasArbiter():
 		r.ticksUnverified++
+		r.giveUpFloorOfDeadPeer()
 	}
+}
+
+// giveUpFloorOfDeadPeer recovers again, with the other peer and the arbiter, if no leader can reach the replica's floor.
+func (r *Replica) giveUpFloorOfDeadPeer() {
+	isDead := r.host.Mesh.Dead
+	if r.node == nil || r.node.leader != 0 || isDead(r.Arbiter) || !r.recovery.FloorIsOutOfReach(r.recoveryLog(), isDead) {
+		return
+	}
+	r.logger.Warn("only a node that is down has the entries that this replica waits for; asking the others again")
+	r.open(nil)
+	r.recovery = r.newRecovery()
 }
 
 // consultArbiter follows each answer of a peer, which is asked at each tick.

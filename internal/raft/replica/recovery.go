@@ -212,10 +212,10 @@ func (r *Replica) tickRecovery() {
 		return
 	}
 	r.advanceRecovery()
-	r.tickConsultation()
 	r.askWhoHasRows()
 	r.askForIncarnation()
 	r.updateShutdownFence()
+	r.tickConsultation()
 }
 
 // askForIncarnation has each peer say once in this run which incarnation of this replica it knows. Two followers may

@@ -335,28 +335,53 @@ func TestAnArbiterAttestsNoOlderOrEmptyDisk(t *testing.T) {
 	}
 }
 
-// B restarts and takes its floor from entries that only C has. C then dies before it has passed them on, and A returns.
+// takeFloorFromC has B restart and take its floor from entries that only C has, while A is down.
+func (w *world) takeFloorFromC() (starts []*record.Call, restartA func()) {
+	starts = w.startWaiters()
+	restartB := w.stop(record.Kill, w.nodes[1])
+	w.sleep(3 * time.Second)
+	restartA = w.stop(record.Kill, w.nodes[0])
+	for range 24 {
+		w.meanwhile(0, func() { w.call(w.nodes[2], w.waiter()) })
+	}
+	w.sleep(2 * time.Second)
+	restartB()
+	w.sleep(700 * time.Millisecond)
+	return starts, restartA
+}
+
+// C dies before it has passed those entries on, and A returns.
 func TestThreeOfFourGoOnAfterAReplicaHasTakenItsFloorFromTheFourth(t *testing.T) {
 	t.Parallel()
 	var ready bool
 	runScript(t, planOfThreeAndAnArbiter(1), func(w *world) {
-		a := w.nodes[0]
-		b := w.nodes[1]
-		c := w.nodes[2]
-		starts := w.startWaiters()
-		restartB := w.stop(record.Kill, b)
-		w.sleep(3 * time.Second)
-		restartA := w.stop(record.Kill, a)
-		for range 24 {
-			w.meanwhile(0, func() { w.call(c, w.waiter()) })
-		}
-		w.sleep(2 * time.Second)
-		restartB()
-		w.sleep(700 * time.Millisecond)
-		restartC := w.stop(record.Kill, c)
+		starts, restartA := w.takeFloorFromC()
+		restartC := w.stop(record.Kill, w.nodes[2])
 		restartA()
-		ready = w.eventually(time.Minute, func() bool { return a.ready() && b.ready() })
+		ready = w.eventually(time.Minute, func() bool { return w.nodes[0].ready() && w.nodes[1].ready() })
 		restartC()
+		w.mustServe(starts, w.nodes...)
+	})
+	require.True(t, ready, "the shards wait, although two replicas and their arbiter are up")
+}
+
+func TestThreeOfFourGoOnAfterTheFourthHasLostTheDiskThatGaveAFloor(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	runScript(t, planOfThreeAndAnArbiter(1), func(w *world) {
+		c := w.nodes[2]
+		starts, restartA := w.takeFloorFromC()
+		restartC := w.stop(record.Kill, c)
+		sound := c.disk.clone()
+		c.disk.replace(dataDir, nil)
+		restartC()
+		restartA()
+		ready = w.eventually(time.Minute, func() bool { return w.nodes[0].ready() && w.nodes[1].ready() })
+		if !ready {
+			restartC = w.stop(record.Kill, c)
+			c.disk = sound
+			restartC()
+		}
 		w.mustServe(starts, w.nodes...)
 	})
 	knownissue.Expect(t, "floor-outlives-replica", "the shards wait", func(t testing.TB) {
