@@ -30,7 +30,7 @@ the replicas' incarnations. Each of these only grows. **Three of the four know o
 3. **Forgotten promises.** Answers and notes name the incarnations that their senders know. A vote or an acknowledgement of an earlier incarnation no longer counts, and the arbiter refuses a note that relies on one.
 4. **The arbiter never trusts its disk.** After each start it takes the testimony of two witnesses before it accepts anything. So there is no protocol to found, move or delete its record.
    As among replicas, parties that have only restarted may rely on each other, and a disk that is known to be lost needs witnesses. Those also store [the arbiter's incarnation](bugs/2027-01-10-arbiter-on-former-machine.md).
-5. **A replica does not trust its mark either.** It may have returned to a former machine, and only one peer and the arbiter may know of the later one. So every start is a recovery, and causes an election.
+5. **A replica does not trust its mark either.** It may have returned to a former machine, and only one peer and the arbiter may know of the later one. So every start is a recovery, whatever the flags say, and causes an election.
    A fence [had that hole](bugs/2027-01-10-fence-hides-spare-machine.md).
 6. **Placement.** The arbiter is one member, which the catalog names with the replicas. A move to the same replicas adds, changes or drops it. It never shares a machine or a zone with a replica where the replicas are apart.
 

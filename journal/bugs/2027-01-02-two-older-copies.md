@@ -14,6 +14,8 @@ A node also keeps [each group's last entry in `--state-dir`](../2027-01-08-evide
 The three disks can be the same in both, and no mark is left. The contract has the first cluster go on by itself, so the second does too. It names this as its one exception to safety.
 A shard that has forgotten a backup barrier in this way can also [write a part of that backup from its older rows](2027-01-02-setback-overwrites-backup.md), if its node sees none and the catalog has not noted the backup as whole.
 
+Two nodes that move onto copies at once, and return to the originals, [are this case too](2027-01-10-arbiter-on-former-machine.md#moves-onto-copies).
+
 **Test.** `TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld` in `internal/testing/sim/witness_test.go` and `TestTheTestimonyOfAnOlderCopyDoesNotOutliveIt` in `internal/raft/recovery` fail without the fix. The exhaustive search tries
 every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` passes with `--state-dir`, and shows the limit without.
 

@@ -53,7 +53,7 @@ The proof needs a copy that cannot be told from a reboot. That holds if `--state
 |---|---|
 | A replica relies only on an arbiter that is a witness | It gives up the first history. |
 | The arbiter polls at once instead of at the first tick | It only narrows the window. |
-| A data folder without its `--state-dir` counts as lost | Not built. It would end overlapping moves that leave that folder behind, but not the original test, which keeps it. A cluster whose nodes all lose that folder would wait for an operator. |
+| A data folder without its `--state-dir` counts as lost | Built since for arbiters; see [the review](#the-review). It would end overlapping moves that leave that folder behind, but not the original test, which keeps it. A cluster whose nodes all lose that folder would wait for an operator. |
 | Ready only once verified | Chosen. A node that restarts while a shard that it arbitrates has fewer than two witnesses is not ready, and says so. |
 
 **Tests.** The simulation's test is an ordinary one again, with its timing, disks and seed unchanged. Its form from before 5bf6f507, which keeps `--state-dir`, passed when run once by hand.
@@ -67,5 +67,39 @@ The second run then brought back the spare machines' disks, and all 20 were foun
 With this rule and [the one for floors](2027-01-10-floor-outlives-replica.md), these passed: the packages `raft/recovery` and `raft/replica`, 20,000 seeds each of the model's moves onto copies and of its random walk,
 the simulation's `-run Arbiter`, its `-run 'Ready|Drain' -short -arbiters`, and `TestSeeds` and `TestSeedsWithMoves` with `-arbiters -seeds 8`.
 
-**Left to do.** Nobody has reviewed the rule, the proof, or the wider wording of two-older-copies. The rest of the simulation and the end-to-end tests have not been run.
-No test shows the rule during an upgrade, a restore or a standby's promotion, or for a node that restarts in the middle of a move that cannot end.
+## The review
+
+The reviewer wrote none of the above, and read every changed line of the tests. The simulation's test kept its schedule, disks and seed. It denied 24 starts before the rule of readiness, and none with it.
+
+**The rule holds.** The first party to move leaves its incarnation on two disks that have not moved yet, and any three parties include one of those. If the three do not include that party, the same goes for the second.
+
+**The proof holds only for a copy that cannot be told from a reboot.** An arbiter whose `--state-dir` stays behind can tell, and nothing promised that it would then go on. So that loss had a fix. The review also found another loss.
+
+| On real nodes, of 20 acknowledged starts | Before | With readiness | Now |
+|---|---|---|---|
+| X and B move onto copies in turn | All denied | The shards wait. | They wait. |
+| They move at once, and `--state-dir` stays behind | Not run | All denied | None is acknowledged until C is back. Then the shards go on by themselves. |
+| They move in turn onto empty disks, under `--trust-state-dir` or `--trust-disks` | Not run | All denied | The shards wait. |
+| They move at once under `--trust-disks`, which turns `--state-dir` off | Not run | Not run | **All denied.** The proof covers it. |
+| Two replicas move at once, without any arbiter | All denied, by `a46fcb10` | Not run | **All denied.** See below. |
+
+**An arbiter of which `--state-dir` has no record has lost its disk.** It then needs two witnesses, and B's copy is none until C has stored its incarnation. The log gives the arbiter a record only with its next promise, so a restart does not clear it.
+The price is that a blackout which empties that folder, and after which a machine stays down, stops the shard as it would without an arbiter. A folder that knows the node from an earlier stay passes, like one that was restored.
+
+**Neither flag applies in a group with an arbiter.** They had exempted a replica from [rule 5](../2027-01-10-arbiter.md#the-protocol), so B's former machine was a witness at once, and vouched for X's. The exemption is deleted.
+The model never had it, which is why it found nothing. Any three sound parties go on without the flags, but `--trust-disks` no longer ends a wait of such a group.
+
+**Two replicas that move at once remain [two older copies](2027-01-02-two-older-copies.md),** as they were in `a46fcb10`, whose list did not say so. The guarantees have always asked an operator to wait for `/readyz` in between.
+The proof needs one more premise there, which is that sound replicas come back by themselves with an empty `--state-dir`. They must, because the manual's `docker run` keeps only `/data`, so every new container starts that way.
+On real nodes `a46fcb10` came back within 1.3 s from two such containers, and from four. The arbiter's rule, applied to replicas, would make both wait for `millrace recover`.
+To compare inode numbers as well would spare those containers. But it would stop a whole cluster that is copied to new machines, which is the first half of this very history, and it would miss a cloned volume.
+
+| Check, with both changes | Result |
+|---|---|
+| `TestNoFlagLetsAReplicaTrustItsFormerMachineBesideAnArbiter`, `TestAReplicaAndItsArbiterThatMoveAtOnceWaitForTheOthers` | They are new, and fail on every seed without the changes. |
+| The simulation's `-run 'Arbiter\|ThreeOfFour'`, and `TestSeedsWithArbiters -first-seed 90001 -seeds 2000`, which is 500 runs | They pass. |
+| `TestPartiesMayMoveOntoCopiesInTurnAndReturn -deep` | 100,000 runs lose nothing. |
+| `TestTracesAreUnchanged -seeds 15`, before the rule of readiness and now | Without arbiters, every frame and answer of 30 runs is the same. |
+| Real nodes with `--arbiter also`, each case followed by a roll: a restore, a promotion, adding and dropping the flag after an upgrade, a drain, and three splits whose new node is down | Every node became ready, and every start was kept. The first run of the promotion failed because our script had not ordered it. |
+| Random stops, reboots, wipes, older copies and spare machines under load, with `only` and with `also` growing to six nodes | 34 rounds kept all 7,719 starts, and none waited. |
+| `promisecheck -seed 91003 -nodes 4 -duration 120s -faults forgetful,twobad,planned,stale,wipe,reboot,rebootall,reboot2,kill,isolate -hold 0.4 -rate 10 -story-rate 5`, with `--arbiter also --trust-state-dir` | Nothing was lost or wrong in 6,345 requests. **It failed on 51 late timers.** The three that it printed fell due while a replica and the arbiter of their shard were both down. That is the arbiter's first price, which this checker does not know. |

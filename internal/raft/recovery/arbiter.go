@@ -20,7 +20,8 @@ import "slices"
 //  4. Those witnesses first store a new incarnation of the arbiter, in two rounds as for a replica (incarnation.go), and pass it on in
 //     their answers to probes. An arbiter that hears of a later one than its own is on a disk that it had left, and has lost its record.
 //  5. A party's node is ready only once the party is verified. Until then the others may not know of its move onto a copy of its
-//     disk, and two such moves at once are two older copies when both parties return; see machine.go.
+//     disk, and two such moves at once are two older copies when both parties return; see machine.go. So an arbiter
+//     whose disk comes without the log's external commit records has lost its record too.
 //
 // As among replicas, parties that have only restarted may rely on each other, so that a group returns from a loss of power.
 

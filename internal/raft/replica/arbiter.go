@@ -428,6 +428,10 @@ const arbitersLog = 1 << 62
 // GroupOfLog returns the group that a part of the node's log belongs to.
 func GroupOfLog(id uint64) uint64 { return id &^ arbitersLog }
 
+// IsArbitersLog reports whether a part of the node's log is an arbiter's. Such a part counts as lost if --state-dir has no record of it,
+// because the node may be on a copy of its data folder, and return to the original.
+func IsArbitersLog(id uint64) bool { return id&arbitersLog != 0 }
+
 // An ArbitratedGroup is one whose arbiter the node is.
 type ArbitratedGroup struct {
 	ID       uint64

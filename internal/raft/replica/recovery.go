@@ -37,8 +37,8 @@ func (r *Replica) newRecovery() recovery.Machine {
 	floor := r.log.Floor()
 	config.HasFloor = floor.Known
 	config.Floor = recovery.Position{Index: floor.Index, Term: floor.Term}
-	if r.hasArbiter() && !h.rebootsAlone() && durable.Own != 0 {
-		// A mark may be that of a former machine, and only one peer and the arbiter may know of the later one.
+	if r.hasArbiter() && durable.Own != 0 {
+		// This may be a former machine, whatever vouches for its disk, and only one peer and the arbiter may know of the later one.
 		config.Trusted = false
 		config.HasFloor = false
 	}
@@ -229,10 +229,9 @@ func (r *Replica) askForIncarnation() {
 }
 
 // needsFences reports whether nothing else lets the replica reboot beside an absent one.
-func (r *Replica) needsFences() bool { return !r.host.rebootsAlone() && !r.hasArbiter() }
-
-// rebootsAlone reports whether the node's replicas vote after a reboot without asking their peers.
-func (h *Host) rebootsAlone() bool { return h.TrustDisks || h.TrustStateDir }
+func (r *Replica) needsFences() bool {
+	return !r.host.TrustDisks && !r.host.TrustStateDir && !r.hasArbiter()
+}
 
 func (r *Replica) mayFence(peer uint64) bool {
 	return r.host.isAbsentAtShutdown(peer) && !r.hasArbiter()

@@ -22,6 +22,8 @@ import (
 // The file only ever speaks against a log, because it may have been restored too; for the exception, see attestation.go. So one
 // that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its commit record alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
+//
+// A log that comes without its records may be a copy on another machine. That counts only against the groups of Options.NeedsExternalRecord.
 
 // The file is an array of records. None crosses a sector, and each keeps its place, so a torn write leaves
 // each either old or new. A free place has a chain value of zero.
@@ -96,6 +98,10 @@ func (f *externalFile) of(group uint64) *externalRecord {
 	return nil
 }
 
+func (f *externalFile) isNeededFor(group uint64) bool {
+	return f.options.ExternalPath != "" && f.options.NeedsExternalRecord != nil && f.options.NeedsExternalRecord(group)
+}
+
 // record notes how far a group has got. Only a verified group's commit record may go back, as when a leader replaces entries.
 func (f *externalFile) record(next externalRecord, verified bool) {
 	place := f.of(next.group)
@@ -105,7 +111,7 @@ func (f *externalFile) record(next externalRecord, verified bool) {
 		}
 		place = &f.records[slices.IndexFunc(f.records, externalRecord.isFree)]
 	}
-	if place.last.before(next.last) || verified && place.last != next.last {
+	if place.last.before(next.last) || verified && place.last != next.last || place.isFree() && f.isNeededFor(next.group) {
 		place.group = next.group
 		place.last = next.last
 		place.chain = next.chain
@@ -177,7 +183,12 @@ func (f *externalFile) close() error { return f.file.close() }
 // checkExternalRecords flags the groups that fall short of their commit records.
 func (l *Log) checkExternalRecords() error {
 	for _, g := range l.groups {
-		if r := l.external.of(g.id); r != nil && !l.external.replayed[r.chain] && g.idAt(g.last()).before(r.last) {
+		r := l.external.of(g.id)
+		if r == nil && l.external.isNeededFor(g.id) {
+			g.rolledBack = true // It gets a record only with its next promise, which stores what the caller has concluded.
+			continue
+		}
+		if r != nil && !l.external.replayed[r.chain] && g.idAt(g.last()).before(r.last) {
 			l.rolledBack = true
 			g.rolledBack = true
 			g.verified = false

@@ -75,6 +75,32 @@ func TestStaleOrDamagedExternalRecordsAccuseNoSoundLog(t *testing.T) {
 	}
 }
 
+func TestAGroupThatNeedsAnExternalRecordIsRolledBackWithoutIt(t *testing.T) {
+	r := newExternalRig(t)
+	r.settings.NeedsExternalRecord = func(group uint64) bool { return group == 3 }
+	r.restart()
+	promise := func(state Recovery) {
+		r.Group(3).SetRecovery(state)
+		r.Group(3).Promise()
+		r.commit()
+	}
+	promise(Recovery{1})
+	r.rebootOn(r.disk)
+	require.False(t, r.Group(3).RolledBack(), "a group without entries has a record too")
+
+	r.state = vfs.NewCrashableMem()
+	r.rebootOn(r.disk)
+	for range 2 {
+		require.True(t, r.Group(3).RolledBack())
+		require.False(t, r.Group(1).RolledBack())
+		r.grow(1, 1)
+		r.restart()
+	}
+	promise(Recovery{2})
+	r.rebootOn(r.disk)
+	require.False(t, r.Group(3).RolledBack())
+}
+
 func TestGroupsThatHaveEndedLeaveNoExternalRecords(t *testing.T) {
 	r := newExternalRig(t)
 	for id := uint64(3); id < 20; id++ {

@@ -54,6 +54,8 @@ type Options struct {
 	ExternalPath string
 	// ExternalAttests declares that the external commit records are never set back; see attestation.go.
 	ExternalAttests bool
+	// NeedsExternalRecord, if set, selects the groups that count as rolled back when they have no external commit record.
+	NeedsExternalRecord func(group uint64) bool
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool

@@ -389,6 +389,95 @@ func TestThreeOfFourGoOnAfterTheFourthHasLostTheDiskThatGaveAFloor(t *testing.T)
 	})
 }
 
+// moveToSpareMachine gives a stopped node a machine that has a --state-dir of its own, and a copy of the data folder or none.
+func moveToSpareMachine(n *node, ontoCopy bool) (moveBack func()) {
+	former := n.disk.clone()
+	n.disk.replace(markDir, nil)
+	if !ontoCopy {
+		n.disk.replace(dataDir, nil)
+	}
+	n.ownStateDir = "spare-" + stateDir
+	return func() {
+		n.disk = former
+		n.ownStateDir = ""
+	}
+}
+
+// X and then B move onto empty disks, and B commits with A while C is down. Both return to their former machines while A is down.
+func TestNoFlagLetsAReplicaTrustItsFormerMachineBesideAnArbiter(t *testing.T) {
+	t.Parallel()
+	for _, trustDisks := range []bool{false, true} {
+		eachSeed(t, fmt.Sprint("trust-disks-", trustDisks), func(t *testing.T, seed uint64) {
+			p := planOfThreeAndAnArbiter(seed)
+			p.keepsNotes = true
+			p.trustDisks = trustDisks
+			p.trustsNotes = !trustDisks
+			runScript(t, p, func(w *world) {
+				b := w.nodes[1]
+				x := w.nodes[3]
+				move := func(n *node) (moveBack func()) {
+					restart := w.stop(record.Kill, n)
+					moveBack = moveToSpareMachine(n, false)
+					restart()
+					w.mustServe(nil, n)
+					return moveBack
+				}
+				moveArbiterBack := move(x)
+				restartC := w.stop(record.Kill, w.nodes[2])
+				moveBBack := move(b)
+				starts := w.startWaiters()
+
+				w.stop(record.Kill, w.nodes[0])
+				restart := w.stopAll(record.Kill, b, x)
+				moveArbiterBack()
+				moveBBack()
+				restart()
+				restartC()
+				w.sleep(10 * time.Second)
+				w.mustFindOrWait(starts, starts)
+			})
+		})
+	}
+}
+
+// If B and X committed on their copies without C, their former disks could later go on with C, and without those writes.
+func TestAReplicaAndItsArbiterThatMoveAtOnceWaitForTheOthers(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		p := planOfThreeAndAnArbiter(seed)
+		p.keepsNotes = true
+		runScript(t, p, func(w *world) {
+			pair := []*node{w.nodes[1], w.nodes[3]}
+			restartC := w.stop(record.Kill, w.nodes[2])
+			starts := w.startWaiters()
+			restart := w.stopAll(record.Kill, pair...)
+			for _, n := range pair {
+				moveToSpareMachine(n, true)
+			}
+			restart()
+			for range 2 {
+				w.sleep(5 * time.Second)
+				w.must(!w.call(w.nodes[0], w.waiter()).OK(), "the copies have committed without C")
+				w.stopAll(record.Kill, pair...)()
+			}
+			restartC()
+			w.mustServe(starts, w.nodes...)
+		})
+	})
+}
+
+func TestAnArbiterThatHasAcceptedNothingOutlastsABlackout(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "only", func(t *testing.T, seed uint64) {
+		p := planOfThreeAndAnArbiter(seed)
+		p.keepsNotes = true
+		runScript(t, p, func(w *world) {
+			down, _ := pairsOfFaults["blackout-and-one-stays-down"](w, w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3])
+			w.mustServe(nil, w.others(down)...)
+		})
+	})
+}
+
 func TestAWipedArbiterStandsInAsSoonAsItsNodeIsReady(t *testing.T) {
 	t.Parallel()
 	runScript(t, planOfThreeAndAnArbiter(1), func(w *world) {
