@@ -105,7 +105,7 @@ func (m *nemesis) twoBad(t []*node) (string, func()) {
 }
 
 // fenced keeps one replica away. Then the others reboot, lose a disk or go away while it returns, in a random order.
-// Both stop as planned, since a fence lasts only until its node runs again. At most one disk is bad, and it is put back if the shard waits for it.
+// Each either crashes, or stops as planned and so leaves a fence. At most one disk is bad, and it is put back if the shard waits for it.
 func (m *nemesis) fenced(t []*node) (string, func()) {
 	m.r.Shuffle(3, func(a, b int) { t[a], t[b] = t[b], t[a] })
 	if t = claim(t...); len(t) < 3 {
@@ -129,13 +129,20 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 		m.photograph(b)
 	}
 	heal := func(string) {}
+	mayPlanStop := func(n *node) string {
+		if m.r.IntN(2) == 0 {
+			return " after a crash"
+		}
+		m.stop(n, syscall.SIGTERM)
+		return " after a planned stop"
+	}
 	steps := []func() string{
 		func() string { back(); return "it returns" },
 		func() string {
-			m.stop(c, syscall.SIGTERM)
+			how := mayPlanStop(c)
 			m.powerOff(c)
 			m.start(c, "reboot")
-			return fmt.Sprintf("n%d reboots", c.i)
+			return fmt.Sprintf("n%d reboots%s", c.i, how)
 		},
 		func() string {
 			heal = m.cut(ways([]*node{t[2*m.r.IntN(2)]}, m.nodes, true))
@@ -144,8 +151,8 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 		func() string {
 			defer m.start(b, "baddisk")
 			kind := m.one("stale", "stale", "wipe", "badlog")
-			m.stop(b, syscall.SIGTERM)
-			what := m.halt(b, kind)
+			how := mayPlanStop(b)
+			what := m.halt(b, kind) + how
 			must(shell("cp", "-a", b.data(), b.dir+"/true"))
 			return m.damage(b, kind, what)
 		},
