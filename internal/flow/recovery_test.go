@@ -77,8 +77,10 @@ func TestStartsGoOnAfterAnOverloadWhoseCostShowsOnlyLater(t *testing.T) {
 	}
 	startsIn(2 * realWait)
 	soon := startsIn(realWait)
+	require.Greater(t, soon, seasonRate*2/5, knownissue.Worse)
 	startsIn(3 * realWait)
 	require.Greater(t, startsIn(realWait), seasonRate*3/4, knownissue.Worse)
+	require.Zero(t, l.refused[ID{Live, heavyStarts.Source}], knownissue.Worse)
 	knownissue.Expect(t, "starts-stay-refused", "starts a second", func(t testing.TB) {
 		require.Greater(t, soon, seasonRate*3/4, "starts a second")
 	})
