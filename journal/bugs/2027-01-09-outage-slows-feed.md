@@ -6,7 +6,7 @@
 
 **Likely cause.** A page's time is mostly waits for a flush at each hop. The longer paths around dead relays, and the pings for dead shards, add such waits.
 
-**Test.** `TestReadersOfTheFeedKeepTheirRateBesideADeadCell` in `internal/testing/sim` is expected to fail, and asserts that the readers keep 90%. It runs 48 nodes twice from one seed, once with two nodes of a cell killed, and counts four readers'
+**Test.** `TestReadersOfTheFeedKeepTheirRateBesideADeadCell` in `internal/testing/sim` is expected to fail, and asserts that the readers keep 90%. It runs 48 nodes twice from each of three seeds, once with two nodes of a cell killed, and counts four readers'
 pages in 3 s, from about 12 s into the outage. An earlier test (`075a7afb`) never saw a steady rate, because the simulation moves the batch interval from 1 to 20 ms every 20 s. This one keeps that of an idle node.
 
 | Starts a second | Pages without the outage | With it |

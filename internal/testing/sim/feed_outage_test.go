@@ -13,18 +13,24 @@ import (
 
 func TestReadersOfTheFeedKeepTheirRateBesideADeadCell(t *testing.T) {
 	t.Parallel()
-	sound := feedPagesWithout(t, 0)
-	during := feedPagesWithout(t, 2)
-	t.Logf("the readers got %d pages without the outage, and %d with it", sound, during)
-	require.Greater(t, 100*during, 90*sound, knownissue.Worse)
+	// One pair of runs differs by a few percent by chance, which can hide the loss.
+	var sound, during int
+	for seed := uint64(1); seed <= 3; seed++ {
+		without := feedPagesWithout(t, seed, 0)
+		with := feedPagesWithout(t, seed, 2)
+		t.Logf("the readers got %d pages without the outage, and %d with it", without, with)
+		require.Greater(t, 100*with, 90*without, knownissue.Worse)
+		sound += without
+		during += with
+	}
 	// They spend under 1% of their time on the refusals of the dead shards.
 	knownissue.Expect(t, "outage-slows-feed", "is not greater than or equal to", func(t testing.TB) { require.GreaterOrEqual(t, 100*during, 99*sound) })
 }
 
 // feedPagesWithout kills some nodes of one cell in 16, and gives the others time to find out. It returns how many pages
 // four readers of the feed then get in 3 s, while 500 instances start in each second.
-func feedPagesWithout(t *testing.T, killed int) (pages int) {
-	p := reliablePlan(1, 48)
+func feedPagesWithout(t *testing.T, seed uint64, killed int) (pages int) {
+	p := reliablePlan(seed, 48)
 	p.idle = true
 	runScript(t, p, func(w *world) {
 		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
