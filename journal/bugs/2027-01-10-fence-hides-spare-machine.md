@@ -19,7 +19,7 @@ That rule suits only fences that are brief. With `--fence-after`, both survivors
 and a replica asks for its release as soon as it runs. `verify` has lost its excuse for stuck fences too.
 
 **Cost.** If A loses its disk while B is stopped with a fence, the shard waits although B may only have restarted. A and C cannot tell that from the loss above. The search's check of progress now allows that one wait.
-Seed 1000000053 of `TestSeedsWithFences` met it, so the simulated operator now attends to such a stop as to a reboot. `TestAFencesHolderMayLoseItsDisk` keeps it as an expected failure of fence-blocks-majority.
+Seed 1000000053 of `TestSeedsWithFences` met it, so the simulated operator now attends to such a stop as to a reboot, in the groups in which it left a fence. `TestAFencesHolderMayLoseItsDisk` keeps it as an expected failure of fence-blocks-majority.
 
 **What remains.** If A reboots on an older copy that nothing exposes, instead of being wiped, that is [two older copies](2027-01-02-two-older-copies.md).
 

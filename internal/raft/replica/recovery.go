@@ -84,6 +84,9 @@ func (r *Replica) decideRecovery() {
 	r.sendProbes(r.recovery.Probes(r.node != nil && r.node.leader != 0))
 }
 
+// FenceMessage is what a replica logs when it takes or lifts a fence.
+const FenceMessage = "changing the replica that is fenced off for its absence"
+
 // saveRecovery stages what the machine wants stored, and starts Raft once that is durable.
 func (r *Replica) saveRecovery() {
 	h := r.host
@@ -91,7 +94,7 @@ func (r *Replica) saveRecovery() {
 	before := recovery.Decode(r.log.Recovery())
 	after := m.Durable()
 	if before.Fenced != after.Fenced {
-		r.logger.Warn("changing the replica that is fenced off for its absence", "from", before.Fenced, "to", after.Fenced)
+		r.logger.Warn(FenceMessage, "from", before.Fenced, "to", after.Fenced)
 	}
 	r.log.SetRecovery(after.Encode())
 	if r.node != nil && (before.Peers != after.Peers || before.Arbiter != after.Arbiter) || after.Fenced != 0 && before.Fenced != after.Fenced {

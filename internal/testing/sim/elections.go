@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -68,6 +69,8 @@ func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
 			if !h.world.expectsFork {
 				h.world.failf("%s finds that group %d has lost committed entries", h.at, h.group)
 			}
+		case replica.FenceMessage:
+			h.fenceChanged(r)
 		case replica.DifferenceMessage:
 			// Logs that fork within one term look alike to Raft, and show only in their rows.
 			if !h.world.plantsRows && !h.world.expectsFork {
@@ -81,6 +84,15 @@ func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
 func (h electionWatch) elected(m *catalog.Map) {
 	if p := m.Placement(h.group); p != nil && !m.HoldsCatalog(h.group) {
 		h.world.elections = append(h.world.elections, election{h.world.moment(), h.node, h.group, catalog.Slots(p)})
+	}
+}
+
+func (h electionWatch) fenceChanged(r slog.Record) {
+	h.at.fences = slices.DeleteFunc(h.at.fences, func(group uint64) bool { return group == h.group })
+	for a := range r.Attrs {
+		if a.Key == "to" && a.Value.Uint64() != 0 {
+			h.at.fences = append(h.at.fences, h.group)
+		}
 	}
 }
 

@@ -349,19 +349,21 @@ func (n *node) spoil() {
 }
 
 // attendUntilSound is the operator of a cluster in which one disk is bad. A shard needs one only if it has a replica on that
-// disk, and another that has rebooted meanwhile. The operator then vouches for the latter, and nothing may be lost by it.
+// disk, and another that has rebooted or stopped with a fence meanwhile. The operator then vouches for the latter, and nothing may be lost by it.
 func (n *node) attendUntilSound() {
 	w := n.world
 	for ; n.spoiled; w.sleep(time.Second) {
 		for _, other := range w.nodes {
-			if other.rebooted && (!other.spoiled || other.hasDiskBack || other != n && len(other.caughtUp) > 0) {
-				other.attestDisk(func(r replica.Status) bool { return n.holds(r.Group) && other.hasSoundReplica(r) })
+			if other.mayBeNoWitness() && (!other.spoiled || other.hasDiskBack || other != n && len(other.caughtUp) > 0) {
+				other.attestDisk(func(r replica.Status) bool {
+					return n.holds(r.Group) && other.isNoWitnessIn(r.Group) && other.hasSoundReplica(r)
+				})
 			}
 		}
 		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
 		peers := w.groupPeers(n)
-		if slices.ContainsFunc(peers, func(p *node) bool { return p.rebooted }) && !slices.ContainsFunc(peers, func(p *node) bool { return p.spoiled }) {
-			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand && w.anyRebooted(r.Wait.Nodes) })
+		if slices.ContainsFunc(peers, (*node).mayBeNoWitness) && !slices.ContainsFunc(peers, func(p *node) bool { return p.spoiled }) {
+			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand && w.anyIsNoWitness(r.Wait.Nodes, r.Group) })
 		}
 	}
 }
@@ -371,10 +373,16 @@ func (n *node) hasSoundReplica(r replica.Status) bool {
 	return n.hasDiskBack || !r.Wait.Lost && (!n.spoiled || n.caughtUp[r.Group])
 }
 
-// anyRebooted reports whether a member with one of the ids has rebooted.
-func (w *world) anyRebooted(ids []uint64) bool {
+func (n *node) mayBeNoWitness() bool { return n.rebooted || len(n.stoppedWithFences) > 0 }
+
+func (n *node) isNoWitnessIn(group uint64) bool {
+	return n.rebooted || slices.Contains(n.stoppedWithFences, group)
+}
+
+// anyIsNoWitness reports whether a member with one of the ids has rebooted, or has stopped with a fence in a group.
+func (w *world) anyIsNoWitness(ids []uint64, group uint64) bool {
 	return slices.ContainsFunc(w.nodes, func(n *node) bool {
-		return n.rebooted && slices.Contains(ids, w.catalog().MemberAt(n.address).GetId())
+		return n.isNoWitnessIn(group) && slices.Contains(ids, w.catalog().MemberAt(n.address).GetId())
 	})
 }
 
@@ -460,8 +468,9 @@ func (n *node) watchRecovery() {
 			n.spoiled = n.corrupted
 			joined()
 		}
-		if p := n.process; n.rebooted && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoiled }) && n.ready() && p == n.process {
+		if p := n.process; n.mayBeNoWitness() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoiled }) && n.ready() && p == n.process {
 			n.rebooted = false
+			n.stoppedWithFences = nil
 		}
 	}
 }

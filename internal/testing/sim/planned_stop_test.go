@@ -119,7 +119,7 @@ func (w *world) stopBesideOutage() {
 	excuse()
 	if p == n.process {
 		n.kill()
-		n.rebooted = true // With a fence it is no witness either, so a peer's bad disk needs the operator.
+		n.stoppedWithFences = append(n.stoppedWithFences, n.fences...)
 		w.keepDown(oneOf(w.rand, record.Kill, record.Reboot), "as planned", n, w.faultDuration())
 	}
 }
