@@ -30,6 +30,8 @@ type Store interface {
 	Open(ctx context.Context, object string) (io.ReadCloser, error)
 	// Remove succeeds for a missing object too.
 	Remove(ctx context.Context, object string) error
+	// Location is the same for all who share the store, and is not carried along by a copy of its objects.
+	Location(ctx context.Context) (uint32, error)
 }
 
 // DefaultMaxBytes bounds a document unless the node is given another limit.

@@ -2,8 +2,10 @@ package documents
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -90,4 +92,15 @@ func (f inFolder) Remove(ctx context.Context, object string) error {
 		}
 		return folder.Sync(vfs.Default, filepath.Dir(path))
 	})
+}
+
+func (f inFolder) Location(ctx context.Context) (uint32, error) {
+	var inode uint64
+	if err := f.call(ctx, func() (err error) {
+		inode, err = inodeOf(f.dir)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, inode)), nil
 }

@@ -21,8 +21,8 @@ import (
 // The marker is written before the catalog names it, and never again by a node. So an empty store cannot pass for the true
 // one, and only an operator, who knows that the former owner is gone or has another copy, can change the owner.
 //
-// A copy of the store has the marker too, so each use of the store ends by replacing the marker that the catalog names, with a
-// compare-and-swap. Only one of two copies can win that, and the other lacks the marker from then on.
+// A copy of the store has the marker too, so the marker's name includes the store's location. The catalog takes another location
+// only if an operator has put the next marker there. From then on the former store lacks the marker that the catalog names.
 
 const markerPrefix = "owner-"
 
@@ -32,58 +32,62 @@ func markerOf(store uint64) string { return fmt.Sprintf("%s%016x", markerPrefix,
 
 // checkStore returns an error unless the store is the cluster's. For a removal, the cluster must also be its owner.
 func (s *Service) checkStore(ctx context.Context, forRemoval bool) error {
-	_, owner, err := s.readMarker(ctx)
-	if err == nil && forRemoval && owner != s.Cluster() {
-		return fmt.Errorf("deleted documents stay in the store, because it belongs to the cluster %q", owner)
+	store, err := s.chooseStore(ctx, 0)
+	if err != nil {
+		return err
+	}
+	location, err := s.Store.Location(ctx)
+	if err != nil { // It is not wrapped, since a missing folder must not pass for a missing object.
+		return fmt.Errorf("%v: %s", err, shareTheStore)
+	}
+	if store == 0 {
+		store, err = s.markStore(ctx, location)
+	}
+	if err == nil && uint32(store) != location {
+		store, err = s.followMove(ctx, store, location)
+	}
+	if err != nil {
+		return err
+	}
+	marker, err := s.Store.Open(ctx, markerOf(store))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("this is not the cluster's store, since it lacks the file %s: %s", markerOf(store), shareTheStore)
+	}
+	if err != nil {
+		return err
+	}
+	defer marker.Close()
+	text, err := io.ReadAll(io.LimitReader(marker, 64))
+	if owner := strings.TrimSpace(string(text)); err == nil && forRemoval && owner != s.Cluster() {
+		return fmt.Errorf("deleted documents stay in the store, because it belongs to the cluster %q: "+
+			"if that is gone for good or has another copy, write %s into the file %s", owner, s.Cluster(), markerOf(store))
 	}
 	return err
 }
 
-// readMarker asks the catalog again if the marker is missing, since another node may have just replaced it.
-func (s *Service) readMarker(ctx context.Context) (store uint64, owner string, err error) {
-	for missing := uint64(0); ; missing = store {
-		store, err = s.chooseStore(ctx, 0)
-		if err == nil && store == 0 {
-			store, err = s.markStore(ctx, api.NextStore(rand.Uint64()>>1, 0), s.Cluster())
-		}
-		if err != nil {
-			return 0, "", err
-		}
-		if store == missing {
-			return 0, "", fmt.Errorf("this is not the cluster's store, since it lacks the file %s: %s", markerOf(store), shareTheStore)
-		}
-		marker, err := s.Store.Open(ctx, markerOf(store))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
-			return 0, "", err
-		}
-		text, err := io.ReadAll(io.LimitReader(marker, 64))
-		return store, strings.TrimSpace(string(text)), errors.Join(err, marker.Close())
+// followMove returns the id of a store at this location, if an operator has declared it to be the cluster's.
+func (s *Service) followMove(ctx context.Context, store uint64, location uint32) (uint64, error) {
+	next := api.NextStore(store, location)
+	marker, err := s.Store.Open(ctx, markerOf(next))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("this is not the cluster's store, though it may be a copy: %s. To use a copy instead, which must have been made "+
+			"after the cluster's last upload, copy its file %s to %s", shareTheStore, markerOf(store), markerOf(next))
 	}
-}
-
-// renewMarker leaves the former marker in a store that another cluster owns.
-func (s *Service) renewMarker(ctx context.Context) error {
-	for {
-		former, owner, err := s.readMarker(ctx)
-		if err != nil {
-			return err
-		}
-		next := api.NextStore(former, rand.Uint32())
-		switch store, err := s.markStore(ctx, next, owner); {
-		case err != nil, store == next && owner != s.Cluster():
-			return err
-		case store == next:
-			return s.Store.Remove(ctx, markerOf(former))
-		}
+	if err != nil {
+		return 0, err
 	}
+	_ = marker.Close() // Nothing was read.
+	store, err = s.chooseStore(ctx, next)
+	if err == nil && store != next {
+		err = fmt.Errorf("the cluster's store has moved elsewhere: %s", shareTheStore)
+	}
+	return store, err
 }
 
 // markStore proposes this node's store, and returns the one that the catalog has chosen.
-func (s *Service) markStore(ctx context.Context, proposed uint64, cluster string) (store uint64, err error) {
-	owner := strings.NewReader(cluster + "\n")
+func (s *Service) markStore(ctx context.Context, location uint32) (store uint64, err error) {
+	proposed := api.NextStore(rand.Uint64()>>1, location)
+	owner := strings.NewReader(s.Cluster() + "\n")
 	if err := s.Store.Put(ctx, markerOf(proposed), io.NewSectionReader(owner, 0, owner.Size())); err != nil {
 		return 0, err
 	}
@@ -110,5 +114,5 @@ func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, use func() er
 	if err := use(); err != nil {
 		return err
 	}
-	return s.renewMarker(ctx)
+	return s.checkStore(ctx, forRemoval)
 }

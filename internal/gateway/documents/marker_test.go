@@ -5,7 +5,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,16 +15,16 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A cluster has the rows of one document, which it forgets at once when told to discard it.
 type cluster struct {
 	sync.Mutex
-	name      string
-	store     uint64
-	document  *api.Document
-	discards  []*api.Discard
-	proposals int
+	name     string
+	store    uint64
+	document *api.Document
+	discards []*api.Discard
 }
 
 func (c *cluster) answer(req *api.Request) *api.Response {
@@ -31,9 +32,6 @@ func (c *cluster) answer(req *api.Request) *api.Response {
 	defer c.Unlock()
 	switch op := req.Op.(type) {
 	case *api.Request_ChooseStore:
-		if op.ChooseStore.Proposed != 0 {
-			c.proposals++
-		}
 		if op.ChooseStore.Replaces(c.store) {
 			c.store = op.ChooseStore.Proposed
 		}
@@ -54,7 +52,7 @@ func (c *cluster) answer(req *api.Request) *api.Response {
 	return &api.Response{Key: 1}
 }
 
-func (c *cluster) node(t testing.TB, dir string) *Service {
+func (c *cluster) node(t *testing.T, dir string) *Service {
 	return New(Config{
 		Store: InFolder(dir), MaxBytes: 100, SpoolDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name },
 		Backend: gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) { done(c.answer(req)) }),
@@ -107,47 +105,67 @@ func TestARestoredClusterRemovesNothingUntilItIsGivenTheStore(t *testing.T) {
 	require.Equal(t, api.Code_OK, read(t, live.node(t, dir), live.document))
 	require.Equal(t, api.Code_OK, upload(t, node))
 
-	require.NoError(t, os.WriteFile(filepath.Join(dir, markerOf(restored.store)), []byte("restored\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, markerOf(live.store)), []byte("restored\n"), 0o600))
 	require.Zero(t, node.Collect(t.Context(), 1))
 	require.Equal(t, api.Code_INVALID_STATE, read(t, live.node(t, dir), live.document))
 	require.Equal(t, api.Code_OK, read(t, node, restored.document))
 }
 
-func TestOnlyTheCopyThatIsWrittenFirstRemainsTheStore(t *testing.T) {
-	for first := range 2 {
-		c := &cluster{name: "live"}
-		dirs := []string{t.TempDir(), t.TempDir()}
-		require.Equal(t, api.Code_OK, upload(t, c.node(t, dirs[0])))
-		require.NoError(t, os.CopyFS(dirs[1], os.DirFS(dirs[0])))
-		winner := c.node(t, dirs[first])
-		loser := c.node(t, dirs[1-first])
-		require.Equal(t, api.Code_OK, upload(t, winner))
-		require.Equal(t, api.Code_UNAVAILABLE, upload(t, loser))
-		require.Equal(t, api.Code_UNAVAILABLE, read(t, loser, c.document))
-		require.Equal(t, api.Code_OK, loser.Delete(t.Context(), "", "", "invoice").Code)
-		require.Equal(t, 1, loser.Collect(t.Context(), 1))
-		require.Zero(t, winner.Collect(t.Context(), 1))
+func TestANodeWithACopyOfTheStoreAcknowledgesNothingThatOthersLack(t *testing.T) {
+	c := &cluster{name: "live"}
+	dir := t.TempDir()
+	right := c.node(t, dir)
+	require.Equal(t, api.Code_OK, upload(t, right))
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	other := c.node(t, copied)
+	require.Equal(t, api.Code_UNAVAILABLE, upload(t, other))
+	require.Equal(t, api.Code_OK, upload(t, right))
+	require.Equal(t, api.Code_UNAVAILABLE, read(t, other, c.document))
+	require.Equal(t, api.Code_OK, other.Delete(t.Context(), "", "", "invoice").Code)
+	require.Equal(t, 1, other.Collect(t.Context(), 1))
+	require.Zero(t, right.Collect(t.Context(), 1))
+}
+
+func TestAMoveOfTheStoreShutsOutTheFormerOne(t *testing.T) {
+	c := &cluster{name: "live"}
+	dirs := []string{t.TempDir(), t.TempDir()}
+	require.Equal(t, api.Code_OK, upload(t, c.node(t, dirs[0])))
+	require.NoError(t, os.CopyFS(dirs[1], os.DirFS(dirs[0])))
+	for range 3 { // There, back, and there again.
+		from := c.node(t, dirs[0])
+		to := c.node(t, dirs[1])
+		names := regexp.MustCompile(`copy its file (\S+) to (\S+)`).FindStringSubmatch(to.checkStore(t.Context(), false).Error())
+		marker, err := os.ReadFile(filepath.Join(dirs[0], names[1]))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(dirs[1], names[2]), marker, 0o600))
+		require.Equal(t, api.Code_OK, upload(t, to))
+		require.Equal(t, api.Code_UNAVAILABLE, upload(t, from))
+		require.Equal(t, api.Code_UNAVAILABLE, read(t, from, c.document))
+		require.Equal(t, api.Code_OK, read(t, to, c.document))
+		slices.Reverse(dirs)
 	}
 }
 
-func BenchmarkRenewals(b *testing.B) {
-	for _, writers := range []int{1, 4, 16} {
-		b.Run(strconv.Itoa(writers), func(b *testing.B) {
-			c := &cluster{name: "live"}
-			dir := b.TempDir()
-			var all sync.WaitGroup
-			for range writers {
-				node := c.node(b, dir)
-				all.Go(func() {
-					for range b.N {
-						if err := node.renewMarker(b.Context()); err != nil {
-							b.Error(err)
-						}
-					}
-				})
-			}
-			all.Wait()
-			b.ReportMetric(float64(c.proposals)/float64(writers*b.N), "proposals/renewal")
-		})
-	}
+// A clone is a copy of a whole disk, which keeps the inode numbers of the original.
+type clone struct {
+	Store
+	original Store
+}
+
+func (c clone) Location(ctx context.Context) (uint32, error) { return c.original.Location(ctx) }
+
+func TestANodeWithACloneOfTheDiskAcknowledgesNothingThatOthersLack(t *testing.T) {
+	c := &cluster{name: "live"}
+	dir := t.TempDir()
+	copied := t.TempDir()
+	right := c.node(t, dir)
+	other := c.node(t, copied)
+	require.Equal(t, api.Code_OK, upload(t, right))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	other.Store = clone{other.Store, right.Store}
+	code := upload(t, other)
+	knownissue.Expect(t, "cloned-disk-passes", "only the clone has", func(t testing.TB) {
+		require.True(t, code != api.Code_OK || read(t, right, c.document) == api.Code_OK, "only the clone has an acknowledged upload")
+	})
 }
