@@ -76,6 +76,75 @@ func (StoreDocument_Step) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type StoreCheck_Vote int32
+
+const (
+	StoreCheck_ASKED StoreCheck_Vote = 0
+	// The node has no store, or one without the catalog's marker, and has never written to the cluster's.
+	StoreCheck_ABSTAINS StoreCheck_Vote = 1
+	// Its store has the marker, or lacks it.
+	StoreCheck_SHARED StoreCheck_Vote = 2
+	StoreCheck_OTHER  StoreCheck_Vote = 3
+	// Likewise, and its store is known to be the cluster's.
+	StoreCheck_SHARED_AND_ADMITTED StoreCheck_Vote = 4
+	StoreCheck_OTHER_AND_ADMITTED  StoreCheck_Vote = 5
+	// Its store has the marker, but lacks the node's own latest writes.
+	StoreCheck_OUTDATED StoreCheck_Vote = 6
+	// Its store lacks the catalog's marker, but the node has written to the cluster's before.
+	StoreCheck_SHUT_OUT StoreCheck_Vote = 7
+)
+
+// Enum value maps for StoreCheck_Vote.
+var (
+	StoreCheck_Vote_name = map[int32]string{
+		0: "ASKED",
+		1: "ABSTAINS",
+		2: "SHARED",
+		3: "OTHER",
+		4: "SHARED_AND_ADMITTED",
+		5: "OTHER_AND_ADMITTED",
+		6: "OUTDATED",
+		7: "SHUT_OUT",
+	}
+	StoreCheck_Vote_value = map[string]int32{
+		"ASKED":               0,
+		"ABSTAINS":            1,
+		"SHARED":              2,
+		"OTHER":               3,
+		"SHARED_AND_ADMITTED": 4,
+		"OTHER_AND_ADMITTED":  5,
+		"OUTDATED":            6,
+		"SHUT_OUT":            7,
+	}
+)
+
+func (x StoreCheck_Vote) Enum() *StoreCheck_Vote {
+	p := new(StoreCheck_Vote)
+	*p = x
+	return p
+}
+
+func (x StoreCheck_Vote) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreCheck_Vote) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_documents_proto_enumTypes[1].Descriptor()
+}
+
+func (StoreCheck_Vote) Type() protoreflect.EnumType {
+	return &file_millrace_v1_documents_proto_enumTypes[1]
+}
+
+func (x StoreCheck_Vote) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreCheck_Vote.Descriptor instead.
+func (StoreCheck_Vote) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type Document struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -516,7 +585,7 @@ func (x *Discard) GetSlot() uint32 {
 	return 0
 }
 
-// ChooseStore is answered with the id of the cluster's store in Response.key. The first id that is proposed stays until the store moves.
+// ChooseStore is answered with the id of the store's marker in Response.key. Only an id that follows the current one replaces it.
 type ChooseStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero only asks.
@@ -560,6 +629,68 @@ func (x *ChooseStore) GetProposed() uint64 {
 		return x.Proposed
 	}
 	return 0
+}
+
+// StoreCheck asks another node whether its store has a marker, or answers that.
+type StoreCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An answer repeats this.
+	Poll          uint64          `protobuf:"fixed64,1,opt,name=poll,proto3" json:"poll,omitempty"`
+	Marker        uint64          `protobuf:"fixed64,2,opt,name=marker,proto3" json:"marker,omitempty"`
+	Vote          StoreCheck_Vote `protobuf:"varint,3,opt,name=vote,proto3,enum=millrace.v1.StoreCheck_Vote" json:"vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreCheck) Reset() {
+	*x = StoreCheck{}
+	mi := &file_millrace_v1_documents_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreCheck) ProtoMessage() {}
+
+func (x *StoreCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_documents_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreCheck.ProtoReflect.Descriptor instead.
+func (*StoreCheck) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoreCheck) GetPoll() uint64 {
+	if x != nil {
+		return x.Poll
+	}
+	return 0
+}
+
+func (x *StoreCheck) GetMarker() uint64 {
+	if x != nil {
+		return x.Marker
+	}
+	return 0
+}
+
+func (x *StoreCheck) GetVote() StoreCheck_Vote {
+	if x != nil {
+		return x.Vote
+	}
+	return StoreCheck_ASKED
 }
 
 var File_millrace_v1_documents_proto protoreflect.FileDescriptor
@@ -606,7 +737,22 @@ const file_millrace_v1_documents_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\")\n" +
 	"\vChooseStore\x12\x1a\n" +
-	"\bproposed\x18\x01 \x01(\x06R\bproposedB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
+	"\bproposed\x18\x01 \x01(\x06R\bproposed\"\xf0\x01\n" +
+	"\n" +
+	"StoreCheck\x12\x12\n" +
+	"\x04poll\x18\x01 \x01(\x06R\x04poll\x12\x16\n" +
+	"\x06marker\x18\x02 \x01(\x06R\x06marker\x120\n" +
+	"\x04vote\x18\x03 \x01(\x0e2\x1c.millrace.v1.StoreCheck.VoteR\x04vote\"\x83\x01\n" +
+	"\x04Vote\x12\t\n" +
+	"\x05ASKED\x10\x00\x12\f\n" +
+	"\bABSTAINS\x10\x01\x12\n" +
+	"\n" +
+	"\x06SHARED\x10\x02\x12\t\n" +
+	"\x05OTHER\x10\x03\x12\x17\n" +
+	"\x13SHARED_AND_ADMITTED\x10\x04\x12\x16\n" +
+	"\x12OTHER_AND_ADMITTED\x10\x05\x12\f\n" +
+	"\bOUTDATED\x10\x06\x12\f\n" +
+	"\bSHUT_OUT\x10\aB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
 var (
 	file_millrace_v1_documents_proto_rawDescOnce sync.Once
@@ -620,28 +766,31 @@ func file_millrace_v1_documents_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_documents_proto_rawDescData
 }
 
-var file_millrace_v1_documents_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_millrace_v1_documents_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_millrace_v1_documents_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_millrace_v1_documents_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_millrace_v1_documents_proto_goTypes = []any{
 	(StoreDocument_Step)(0), // 0: millrace.v1.StoreDocument.Step
-	(*Document)(nil),        // 1: millrace.v1.Document
-	(*StoreDocument)(nil),   // 2: millrace.v1.StoreDocument
-	(*GetDocument)(nil),     // 3: millrace.v1.GetDocument
-	(*DeleteDocument)(nil),  // 4: millrace.v1.DeleteDocument
-	(*ListDiscards)(nil),    // 5: millrace.v1.ListDiscards
-	(*Discards)(nil),        // 6: millrace.v1.Discards
-	(*Discard)(nil),         // 7: millrace.v1.Discard
-	(*ChooseStore)(nil),     // 8: millrace.v1.ChooseStore
+	(StoreCheck_Vote)(0),    // 1: millrace.v1.StoreCheck.Vote
+	(*Document)(nil),        // 2: millrace.v1.Document
+	(*StoreDocument)(nil),   // 3: millrace.v1.StoreDocument
+	(*GetDocument)(nil),     // 4: millrace.v1.GetDocument
+	(*DeleteDocument)(nil),  // 5: millrace.v1.DeleteDocument
+	(*ListDiscards)(nil),    // 6: millrace.v1.ListDiscards
+	(*Discards)(nil),        // 7: millrace.v1.Discards
+	(*Discard)(nil),         // 8: millrace.v1.Discard
+	(*ChooseStore)(nil),     // 9: millrace.v1.ChooseStore
+	(*StoreCheck)(nil),      // 10: millrace.v1.StoreCheck
 }
 var file_millrace_v1_documents_proto_depIdxs = []int32{
-	1, // 0: millrace.v1.StoreDocument.document:type_name -> millrace.v1.Document
+	2, // 0: millrace.v1.StoreDocument.document:type_name -> millrace.v1.Document
 	0, // 1: millrace.v1.StoreDocument.step:type_name -> millrace.v1.StoreDocument.Step
-	7, // 2: millrace.v1.Discards.discards:type_name -> millrace.v1.Discard
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: millrace.v1.Discards.discards:type_name -> millrace.v1.Discard
+	1, // 3: millrace.v1.StoreCheck.vote:type_name -> millrace.v1.StoreCheck.Vote
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_documents_proto_init() }
@@ -654,8 +803,8 @@ func file_millrace_v1_documents_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_documents_proto_rawDesc), len(file_millrace_v1_documents_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

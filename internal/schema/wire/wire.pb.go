@@ -2610,8 +2610,9 @@ type Report struct {
 	Version string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
 	// The jobs of the shards that it leads, and the workers that poll it.
 	Queues []*api.JobQueue `protobuf:"bytes,171,rep,name=queues,proto3" json:"queues,omitempty"`
-	// If set, the message is no part of a survey.
-	Speed         *Speed `protobuf:"bytes,5,opt,name=speed,proto3" json:"speed,omitempty"`
+	// If one of these is set, the message is no part of a survey.
+	Speed         *Speed          `protobuf:"bytes,5,opt,name=speed,proto3" json:"speed,omitempty"`
+	StoreCheck    *api.StoreCheck `protobuf:"bytes,6,opt,name=store_check,json=storeCheck,proto3" json:"store_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2698,6 +2699,13 @@ func (x *Report) GetQueues() []*api.JobQueue {
 func (x *Report) GetSpeed() *Speed {
 	if x != nil {
 		return x.Speed
+	}
+	return nil
+}
+
+func (x *Report) GetStoreCheck() *api.StoreCheck {
+	if x != nil {
+		return x.StoreCheck
 	}
 	return nil
 }
@@ -3112,7 +3120,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xeb\x03\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xeb\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -3389,7 +3397,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06passes\x18\x05 \x01(\rR\x06passes\x12\x1a\n" +
-	"\bpriority\x18\x06 \x01(\x11R\bpriority\"\xb3\x02\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriority\"\xed\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
@@ -3398,7 +3406,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
 	"\aversion\x18\xaa\x01 \x01(\tR\aversion\x12.\n" +
 	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x12-\n" +
-	"\x05speed\x18\x05 \x01(\v2\x17.millrace.wire.v1.SpeedR\x05speed\"h\n" +
+	"\x05speed\x18\x05 \x01(\v2\x17.millrace.wire.v1.SpeedR\x05speed\x128\n" +
+	"\vstore_check\x18\x06 \x01(\v2\x17.millrace.v1.StoreCheckR\n" +
+	"storeCheck\"h\n" +
 	"\x05Speed\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x18\n" +
 	"\ameasure\x18\x02 \x01(\bR\ameasure\x12\x19\n" +
@@ -3468,6 +3478,7 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*record.Member)(nil),         // 39: millrace.record.v1.Member
 	(*api.Activity)(nil),          // 40: millrace.v1.Activity
 	(*api.JobQueue)(nil),          // 41: millrace.v1.JobQueue
+	(*api.StoreCheck)(nil),        // 42: millrace.v1.StoreCheck
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
@@ -3498,12 +3509,13 @@ var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	40, // 25: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
 	41, // 26: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
 	28, // 27: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	31, // 28: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	42, // 28: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
+	31, // 29: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
