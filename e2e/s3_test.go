@@ -54,6 +54,10 @@ func TestDocumentsInS3OutlastAKilledNodeAndADrill(t *testing.T) {
 	useDocuments(t, "s3://backups/documents", filepath.Join(startS3(t), "documents"))
 }
 
+func TestCopiesOfDocumentsInS3AreRefusedOrTakeTheirPlace(t *testing.T) {
+	useCopies(t, "s3://backups", startS3(t))
+}
+
 func TestAFileOfManyPartsAppearsInS3OnlyOnceItIsWhole(t *testing.T) {
 	startS3(t)
 	place, err := s3.At("s3://backups/some/prefix/")

@@ -24,6 +24,7 @@ const mostDocumentBytes = 1 << 30
 // documents returns all but the backend. The store is nil if the node has none.
 func (c *Config) documents() (config documents.Config, err error) {
 	config = documents.Config{MaxBytes: cmp.Or(int64(c.MaxDocument), documents.DefaultMaxBytes), SpoolDir: filepath.Join(c.Data, "uploads"), Logger: c.Logger}
+	config.ReceiptFile = filepath.Join(c.Data, "documents-receipt")
 	switch {
 	case c.MaxDocument > mostDocumentBytes:
 		return config, errors.New("--max-document must be at most 1GiB")
@@ -57,6 +58,25 @@ func serveDocuments(ctx context.Context, config documents.Config, backend api.Ba
 		}
 		return shards
 	})
+	return service
+}
+
+// shareDocuments is serveDocuments for a node that may have others beside it, with which it must share its store.
+func shareDocuments(ctx context.Context, config documents.Config, backend api.Backend, e *engine.Engine) *documents.Service {
+	config.Peers = e.PollStores
+	service := serveDocuments(ctx, config, backend, func() *engine.Engine { return e })
+	if service == nil {
+		e.VoteOnStores(func(_ uint64, answer func(api.StoreCheck_Vote)) { answer(api.StoreCheck_ABSTAINS) })
+		return nil
+	}
+	e.VoteOnStores(func(marker uint64, answer func(api.StoreCheck_Vote)) {
+		go func() {
+			if vote, err := service.Vote(ctx, marker); err == nil {
+				answer(vote)
+			}
+		}()
+	})
+	go service.SeekAdmission(ctx, func() bool { return e.Joined() && !e.Catalog().IsLoading() && e.Catalog().DocumentStore != 0 })
 	return service
 }
 

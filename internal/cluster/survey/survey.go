@@ -58,6 +58,8 @@ type Config struct {
 	WhyNotReady func([]replica.Status) string
 	// OnSpeed takes the reports that are about a node's speed.
 	OnSpeed func(from uint64, speed *wire.Speed)
+	// OnStoreCheck takes those about a store of documents.
+	OnStoreCheck func(from uint64, check *api.StoreCheck)
 }
 
 // A Surveyor asks other nodes for reports, and answers them. It belongs to the control loop.
@@ -89,9 +91,12 @@ type Surveyor struct {
 func New(config Config) *Surveyor {
 	s := &Surveyor{Config: config, reports: map[uint64]*wire.Report{}, askedAt: map[uint64]time.Duration{}}
 	mesh.Handle(s.Mesh, mesh.Report, func(from uint64, report *wire.Report) {
-		if report.Speed != nil {
+		switch {
+		case report.Speed != nil:
 			s.OnSpeed(from, report.Speed)
-		} else {
+		case report.StoreCheck != nil:
+			s.OnStoreCheck(from, report.StoreCheck)
+		default:
 			s.receiveReport(from, report)
 		}
 	})

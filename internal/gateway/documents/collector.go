@@ -44,7 +44,7 @@ func (s *Service) remove(ctx context.Context, page []*api.Discard) bool {
 	if err := s.inOwnStore(removing, true, func() error {
 		return forEach(page, func(d *api.Discard) error { return s.Store.Remove(removing, d.Object) })
 	}); err != nil {
-		s.outage(err)
+		s.report(err)
 		return false
 	}
 	return forEach(page, func(d *api.Discard) error {

@@ -3,7 +3,6 @@
 package documents
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -30,8 +29,8 @@ type Store interface {
 	Open(ctx context.Context, object string) (io.ReadCloser, error)
 	// Remove succeeds for a missing object too.
 	Remove(ctx context.Context, object string) error
-	// Location is the same for all who share the store, and is not carried along by a copy of its objects.
-	Location(ctx context.Context) (uint32, error)
+	// Mount changes when the store's name has come to lead elsewhere, as after its disk was mounted again. It means nothing to other nodes.
+	Mount(ctx context.Context) (uint64, error)
 }
 
 // DefaultMaxBytes bounds a document unless the node is given another limit.
@@ -46,13 +45,21 @@ type Config struct {
 	MaxBytes int64
 	// SpoolDir is a folder on this node, in which uploads wait until they are whole.
 	SpoolDir string
-	Logger   *slog.Logger
+	// ReceiptFile is on this node too, and must outlast a restart.
+	ReceiptFile string
+	// Peers is nil for a node that is alone.
+	Peers  Peers
+	Logger *slog.Logger
 }
 
 // A Service answers for one node. Its methods are safe on any goroutine, and return refusals as responses.
 type Service struct {
 	Config
 	spooled room
+	// admission is nil until the store is known to be the cluster's.
+	admission                          atomic.Pointer[admission]
+	receipt                            receipt
+	admissions, changes, confirmations batcher
 	// unauthenticated counts the links that are being looked up.
 	unauthenticated atomic.Int32
 	warnings        rate.Sometimes
@@ -81,11 +88,15 @@ func (s *Service) ask(ctx context.Context, req *api.Request) *api.Response {
 // storeTimeout bounds one use of the store, with its retries. It grows by a second for each MiB.
 func storeTimeout(size int64) time.Duration { return time.Duration(10+size>>20) * time.Second }
 
-// outage keeps the cause from clients, because it names paths and hosts.
-func (s *Service) outage(err error) *api.Response {
+func (s *Service) report(err error) {
 	s.Failures.Add(1)
 	s.warnings.Do(func() { s.Logger.Error("the store of documents has failed", "error", err) })
-	return api.RefuseForNow(api.Code_UNAVAILABLE, "the store of documents has failed, and the node's log says why")
+}
+
+// outage keeps the cause from clients, because it names paths and hosts.
+func (s *Service) outage(err error) *api.Response {
+	s.report(err)
+	return api.RefuseForNow(api.Code_UNAVAILABLE, "this node's store of documents has failed or is not the cluster's, and the node's log says why")
 }
 
 // An Upload asks for a document to be stored.
@@ -167,7 +178,7 @@ func (s *Service) Open(ctx context.Context, d *api.Document) (io.ReadCloser, *ap
 	silence := time.AfterFunc(storeTimeout(0), cancel)
 	content, err := s.Store.Open(reading, d.Object)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = cmp.Or(s.checkStore(reading, false), err)
+		content, err = s.openInOwnStore(reading, d.Object)
 	}
 	silence.Stop()
 	if err == nil {

@@ -2,15 +2,15 @@ package documents
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,16 +21,27 @@ import (
 const maxFolderCalls = 64
 
 // InFolder returns a store in a folder that exists.
-func InFolder(dir string) Store { return inFolder{dir, make(chan struct{}, maxFolderCalls)} }
-
-type inFolder struct {
-	dir   string
-	calls chan struct{}
+func InFolder(dir string) Store {
+	return inFolder{dir, make(chan struct{}, maxFolderCalls), new(mounted)}
 }
 
-// path spreads the objects over 1,024 folders. The marker lies above those, where an operator finds it.
+type inFolder struct {
+	dir     string
+	calls   chan struct{}
+	mounted *mounted
+}
+
+// mounted is the folder to which the path has last led. It is kept open, so that no clone of its disk can get the same device number.
+type mounted struct {
+	sync.Mutex
+	folder *os.File
+	info   fs.FileInfo
+	count  uint64
+}
+
+// path spreads the objects over 1,024 folders. Markers and receipts lie above those, where an operator finds them.
 func (f inFolder) path(object string) string {
-	if strings.HasPrefix(object, markerPrefix) {
+	if strings.HasPrefix(object, markerPrefix) || strings.HasPrefix(object, receiptPrefix) {
 		return filepath.Join(f.dir, object)
 	}
 	return filepath.Join(f.dir, object[:2], object)
@@ -58,15 +69,22 @@ func (f inFolder) call(ctx context.Context, do func() error) error {
 func (f inFolder) Put(ctx context.Context, object string, content *io.SectionReader) error {
 	path := f.path(object)
 	return f.call(ctx, func() error {
-		if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+		isAtTop := filepath.Dir(path) == filepath.Clean(f.dir)
+		if !isAtTop {
+			if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+				return err
+			}
 		}
 		file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 		if err != nil {
 			return err
 		}
 		_, err = io.Copy(file, content)
-		return errors.Join(err, file.Sync(), file.Close(), folder.Sync(vfs.Default, filepath.Dir(path)), folder.Sync(vfs.Default, f.dir))
+		err = errors.Join(err, file.Sync(), file.Close(), folder.Sync(vfs.Default, filepath.Dir(path)))
+		if isAtTop {
+			return err
+		}
+		return errors.Join(err, folder.Sync(vfs.Default, f.dir))
 	})
 }
 
@@ -94,13 +112,33 @@ func (f inFolder) Remove(ctx context.Context, object string) error {
 	})
 }
 
-func (f inFolder) Location(ctx context.Context) (uint32, error) {
-	var inode uint64
+func (f inFolder) Mount(ctx context.Context) (uint64, error) {
+	var count uint64
 	if err := f.call(ctx, func() (err error) {
-		inode, err = inodeOf(f.dir)
+		count, err = f.mounted.follow(f.dir)
 		return err
 	}); err != nil {
 		return 0, err
 	}
-	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, inode)), nil
+	return count, nil
+}
+
+// follow returns how many times the path has led to another folder than before.
+func (m *mounted) follow(dir string) (uint64, error) {
+	opened, err := os.Open(dir)
+	if err != nil {
+		return 0, err
+	}
+	info, err := opened.Stat()
+	m.Lock()
+	defer m.Unlock()
+	if err == nil && !os.SameFile(info, m.info) {
+		m.info = info
+		m.count++
+		if runtime.GOOS != "windows" { // There an open folder cannot be deleted.
+			m.folder, opened = opened, m.folder
+		}
+	}
+	_ = opened.Close() // Nothing was written, and it may be nil.
+	return m.count, err
 }

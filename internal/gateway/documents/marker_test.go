@@ -3,10 +3,9 @@ package documents
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A cluster has the rows of one document, which it forgets at once when told to discard it.
@@ -25,6 +23,8 @@ type cluster struct {
 	store    uint64
 	document *api.Document
 	discards []*api.Discard
+	// nodes says of each whether it runs.
+	nodes map[*Service]bool
 }
 
 func (c *cluster) answer(req *api.Request) *api.Response {
@@ -53,10 +53,56 @@ func (c *cluster) answer(req *api.Request) *api.Response {
 }
 
 func (c *cluster) node(t *testing.T, dir string) *Service {
-	return New(Config{
-		Store: InFolder(dir), MaxBytes: 100, SpoolDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name },
+	return c.start(t, dir, t.TempDir())
+}
+
+func (c *cluster) start(t *testing.T, dir, data string) *Service {
+	s := New(Config{
+		Store: InFolder(dir), MaxBytes: 100, SpoolDir: data, ReceiptFile: filepath.Join(data, "receipt"),
+		Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name },
 		Backend: gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) { done(c.answer(req)) }),
 	})
+	s.Peers = func(ctx context.Context, marker uint64) (<-chan api.StoreCheck_Vote, int) {
+		c.Lock()
+		nodes := maps.Clone(c.nodes)
+		c.Unlock()
+		delete(nodes, s)
+		votes := make(chan api.StoreCheck_Vote, len(nodes))
+		for other, runs := range nodes {
+			vote := silent
+			if runs {
+				vote, _ = other.Vote(ctx, marker)
+			}
+			votes <- vote
+		}
+		return votes, len(nodes)
+	}
+	c.Lock()
+	defer c.Unlock()
+	if c.nodes == nil {
+		c.nodes = map[*Service]bool{}
+	}
+	c.nodes[s] = true
+	return s
+}
+
+func (c *cluster) stop(nodes ...*Service) {
+	c.Lock()
+	defer c.Unlock()
+	for _, s := range nodes {
+		c.nodes[s] = false
+	}
+}
+
+// restart keeps only the node's own disk.
+func (c *cluster) restart(t *testing.T, dir string, nodes ...*Service) (restarted []*Service) {
+	for _, s := range nodes {
+		c.Lock()
+		delete(c.nodes, s)
+		c.Unlock()
+		restarted = append(restarted, c.start(t, dir, s.SpoolDir))
+	}
+	return restarted
 }
 
 func upload(t *testing.T, s *Service) api.Code {
@@ -105,7 +151,9 @@ func TestARestoredClusterRemovesNothingUntilItIsGivenTheStore(t *testing.T) {
 	require.Equal(t, api.Code_OK, read(t, live.node(t, dir), live.document))
 	require.Equal(t, api.Code_OK, upload(t, node))
 
-	require.NoError(t, os.WriteFile(filepath.Join(dir, markerOf(live.store)), []byte("restored\n"), 0o600))
+	for _, id := range []uint64{live.store, restored.store} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, markerOf(id)), []byte("restored\n"), 0o600))
+	}
 	require.Zero(t, node.Collect(t.Context(), 1))
 	require.Equal(t, api.Code_INVALID_STATE, read(t, live.node(t, dir), live.document))
 	require.Equal(t, api.Code_OK, read(t, node, restored.document))
@@ -127,34 +175,7 @@ func TestANodeWithACopyOfTheStoreAcknowledgesNothingThatOthersLack(t *testing.T)
 	require.Zero(t, right.Collect(t.Context(), 1))
 }
 
-func TestAMoveOfTheStoreShutsOutTheFormerOne(t *testing.T) {
-	c := &cluster{name: "live"}
-	dirs := []string{t.TempDir(), t.TempDir()}
-	require.Equal(t, api.Code_OK, upload(t, c.node(t, dirs[0])))
-	require.NoError(t, os.CopyFS(dirs[1], os.DirFS(dirs[0])))
-	for range 3 { // There, back, and there again.
-		from := c.node(t, dirs[0])
-		to := c.node(t, dirs[1])
-		names := regexp.MustCompile(`copy its file (\S+) to (\S+)`).FindStringSubmatch(to.checkStore(t.Context(), false).Error())
-		marker, err := os.ReadFile(filepath.Join(dirs[0], names[1]))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(dirs[1], names[2]), marker, 0o600))
-		require.Equal(t, api.Code_OK, upload(t, to))
-		require.Equal(t, api.Code_UNAVAILABLE, upload(t, from))
-		require.Equal(t, api.Code_UNAVAILABLE, read(t, from, c.document))
-		require.Equal(t, api.Code_OK, read(t, to, c.document))
-		slices.Reverse(dirs)
-	}
-}
-
-// A clone is a copy of a whole disk, which keeps the inode numbers of the original.
-type clone struct {
-	Store
-	original Store
-}
-
-func (c clone) Location(ctx context.Context) (uint32, error) { return c.original.Location(ctx) }
-
+// A node takes no notice of inode numbers, so a copy of the files stands for a clone.
 func TestANodeWithACloneOfTheDiskAcknowledgesNothingThatOthersLack(t *testing.T) {
 	c := &cluster{name: "live"}
 	dir := t.TempDir()
@@ -163,9 +184,6 @@ func TestANodeWithACloneOfTheDiskAcknowledgesNothingThatOthersLack(t *testing.T)
 	other := c.node(t, copied)
 	require.Equal(t, api.Code_OK, upload(t, right))
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
-	other.Store = clone{other.Store, right.Store}
 	code := upload(t, other)
-	knownissue.Expect(t, "cloned-disk-passes", "only the clone has", func(t testing.TB) {
-		require.True(t, code != api.Code_OK || read(t, right, c.document) == api.Code_OK, "only the clone has an acknowledged upload")
-	})
+	require.True(t, code != api.Code_OK || read(t, right, c.document) == api.Code_OK, "only the clone has an acknowledged upload")
 }

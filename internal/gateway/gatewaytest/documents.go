@@ -31,5 +31,5 @@ func (Store) Open(context.Context, string) (io.ReadCloser, error) {
 	return io.NopCloser(strings.NewReader(content)), nil
 }
 
-// Location implements documents.Store. It is that of the store which Sample names.
-func (Store) Location(context.Context) (uint32, error) { return Key % (1 << 32), nil }
+// Mount implements documents.Store.
+func (Store) Mount(context.Context) (uint64, error) { return 0, nil }

@@ -39,9 +39,9 @@ func WithStore(ctx context.Context) context.Context { return context.WithValue(c
 // HasStore reports whether WithStore has marked a context.
 func HasStore(ctx context.Context) bool { return ctx.Value(storeKey{}) != nil }
 
-// NextStore returns the id that a store of documents has after a move. The lower half of an id is the store's location, and the upper
-// half is random at first and then counts the moves.
-func NextStore(id uint64, location uint32) uint64 { return (id>>32+1)<<32 | uint64(location) }
+// NextStore returns the id of a marker that can follow another in a store of documents. The lower half of an id is random, and the upper
+// half is random at first and then counts the markers.
+func NextStore(id uint64, random uint32) uint64 { return (id>>32+1)<<32 | uint64(random) }
 
 // Replaces reports whether the proposed store takes the place of the current one, which is zero if there is none.
 func (c *ChooseStore) Replaces(current uint64) bool {

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 
@@ -45,10 +44,8 @@ func (o Objects) Remove(ctx context.Context, name string) error {
 	return o.about(name, o.client.RemoveObject(ctx, o.bucket, o.key(name), minio.RemoveObjectOptions{}))
 }
 
-// Location stands for the endpoint, the bucket and the prefix.
-func (o Objects) Location(context.Context) (uint32, error) {
-	return crc32.ChecksumIEEE([]byte(o.client.EndpointURL().Host + " " + o.String())), nil
-}
+// Mount is always the same, since a bucket is not mounted.
+func (Objects) Mount(context.Context) (uint64, error) { return 0, nil }
 
 func (o Objects) about(name string, err error) error {
 	if err != nil {

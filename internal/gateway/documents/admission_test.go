@@ -1,0 +1,149 @@
+package documents
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// threeNodes returns a cluster whose nodes have each uploaded.
+func threeNodes(t *testing.T) (c *cluster, dir string, nodes []*Service) {
+	c = &cluster{name: "live"}
+	dir = t.TempDir()
+	nodes = []*Service{c.node(t, dir), c.node(t, dir), c.node(t, dir)}
+	requireUploads(t, api.Code_OK, nodes...)
+	return c, dir, nodes
+}
+
+func requireUploads(t *testing.T, want api.Code, nodes ...*Service) {
+	t.Helper()
+	for i, s := range nodes {
+		require.Equal(t, want, upload(t, s), i)
+	}
+}
+
+func requireReads(t *testing.T, want api.Code, d *api.Document, nodes ...*Service) {
+	t.Helper()
+	for i, s := range nodes {
+		require.Equal(t, want, read(t, s, d), i)
+	}
+}
+
+func copyOf(t *testing.T, dir string) string {
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+func TestAMoveOfTheStoreShutsOutTheFormerOne(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	for range 3 {
+		former := dir
+		dir = copyOf(t, former)
+		nodes = c.restart(t, dir, nodes...)
+		requireUploads(t, api.Code_OK, nodes...)
+		requireReads(t, api.Code_OK, c.document, nodes...)
+		nodes = c.restart(t, former, nodes...)
+		requireUploads(t, api.Code_UNAVAILABLE, nodes...)
+		requireReads(t, api.Code_UNAVAILABLE, c.document, nodes...)
+	}
+}
+
+func TestNodesThatAllRestartOnAnOlderCopyWaitForTheOperator(t *testing.T) {
+	for name, change := range map[string]func(*Service){
+		"upload": func(s *Service) { requireUploads(t, api.Code_OK, s) },
+		"removal": func(s *Service) {
+			require.Equal(t, api.Code_OK, s.Delete(t.Context(), "", "", "invoice").Code)
+			require.Zero(t, s.Collect(t.Context(), 1))
+		},
+	} {
+		c, dir, nodes := threeNodes(t)
+		older := copyOf(t, dir)
+		change(nodes[0])
+		nodes = c.restart(t, older, nodes...)
+		requireUploads(t, api.Code_UNAVAILABLE, nodes...)
+		_, _, err := nodes[0].checkStore(t.Context())
+		require.ErrorContains(t, err, "older copy", name)
+		require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`receipt-\w+`).FindString(err.Error())), nil, 0o600))
+		requireUploads(t, api.Code_OK, nodes[1], nodes[0], nodes[2])
+	}
+}
+
+func TestAfterARestartOfAllNoCopyIsTakenWhileNodesDisagree(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	onCopy := c.restart(t, copyOf(t, dir), nodes[:2]...)
+	right := c.restart(t, dir, nodes[2])[0]
+	requireUploads(t, api.Code_UNAVAILABLE, onCopy[0], onCopy[1], right)
+	requireUploads(t, api.Code_OK, append(c.restart(t, dir, onCopy...), right)...)
+}
+
+func TestARestartOfAllNeedsMostNodes(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	c.stop(nodes...)
+	first := c.restart(t, dir, nodes[0])[0]
+	requireUploads(t, api.Code_UNAVAILABLE, first)
+	second := c.restart(t, dir, nodes[1])[0]
+	require.ErrorIs(t, first.admit(t.Context(), true), errWaitsForAll)
+	requireUploads(t, api.Code_OK, first, second)
+	requireUploads(t, api.Code_OK, c.restart(t, dir, nodes[2])...)
+}
+
+func TestNoObjectIsCalledMissingWhileTheNodeThatWroteItIsAwayOrHasAnotherStore(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	older := copyOf(t, dir)
+	requireUploads(t, api.Code_OK, nodes[0])
+	d := c.document
+	c.stop(nodes[0])
+	onCopy := c.restart(t, older, nodes[1:]...)
+	requireReads(t, api.Code_UNAVAILABLE, d, onCopy...)
+	c.nodes[nodes[0]] = true // It was only cut off.
+	requireReads(t, api.Code_UNAVAILABLE, d, onCopy...)
+	requireUploads(t, api.Code_UNAVAILABLE, nodes[0])
+	requireReads(t, api.Code_OK, d, nodes[0])
+}
+
+func TestACopyThatTakesThePlaceOfARunningNodesFolderIsRefused(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	link := filepath.Join(t.TempDir(), "mount")
+	require.NoError(t, os.Symlink(dir, link))
+	node := c.restart(t, link, nodes[0])[0]
+	requireUploads(t, api.Code_OK, node)
+	for _, step := range []struct {
+		target string
+		want   api.Code
+	}{{copyOf(t, dir), api.Code_UNAVAILABLE}, {dir, api.Code_OK}} {
+		require.NoError(t, os.Remove(link))
+		require.NoError(t, os.Symlink(step.target, link))
+		requireUploads(t, step.want, node)
+	}
+}
+
+func TestANodeWithAnOldDiskIsVouchedFor(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	old, err := os.ReadFile(nodes[0].ReceiptFile)
+	require.NoError(t, err)
+	requireUploads(t, api.Code_OK, nodes[0])
+	require.NoError(t, os.WriteFile(nodes[0].ReceiptFile, old, 0o600))
+	requireUploads(t, api.Code_OK, c.restart(t, dir, nodes[0])...)
+}
+
+func TestConcurrentUploadsAfterARestartOfAllSucceedAndLeaveOneReceiptForEachNode(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	codes := make([]api.Code, 60)
+	nodes = c.restart(t, dir, nodes...)
+	var uploads sync.WaitGroup
+	for i := range codes {
+		uploads.Go(func() { codes[i] = upload(t, nodes[i%len(nodes)]) })
+	}
+	uploads.Wait()
+	require.Equal(t, make([]api.Code, len(codes)), codes)
+	receipts, err := filepath.Glob(filepath.Join(dir, receiptPrefix+"*"))
+	require.NoError(t, err)
+	require.Len(t, receipts, len(nodes))
+}
