@@ -24,7 +24,7 @@ import (
 // maxSecretBytes bounds what secrets add to one job.
 const maxSecretBytes = 64 << 10
 
-// Secrets returns the value of a tenant's secret. Its error is stored, so it must not have the value.
+// Secrets returns the value of a tenant's secret. Its error is stored, so it must have neither the value nor a path of the node.
 type Secrets func(tenant, name string) (string, error)
 
 // SecretsIn reads a file at each use, so that secrets can be rotated. Those of a tenant other than the default are in a subfolder.
@@ -36,16 +36,25 @@ func SecretsIn(dir string) Secrets {
 		if tenant != api.DefaultTenant {
 			name = filepath.Join(tenant, name)
 		}
-		file, err := os.Open(filepath.Join(dir, name))
-		if errors.Is(err, fs.ErrNotExist) {
+		content, err := readSecret(filepath.Join(dir, name))
+		var failed *fs.PathError
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
 			return "", fmt.Errorf("the node has no file %s in --secrets", name)
-		} else if err != nil {
-			return "", err
+		case errors.As(err, &failed):
+			return "", fmt.Errorf("the node cannot read %s in --secrets (%w)", name, failed.Err)
 		}
-		defer file.Close()
-		content, err := io.ReadAll(io.LimitReader(file, 2*maxSecretBytes))
 		return strings.TrimRight(string(content), "\r\n"), err
 	}
+}
+
+func readSecret(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, 2*maxSecretBytes))
 }
 
 // WithSecrets resolves the secrets of activated jobs. A job for which that fails gets an incident instead of a worker.

@@ -41,6 +41,6 @@ All were the scripts' faults: an id used twice in a model, no `millrace-v3` besi
 
 - A node that has not yet heard of a deployment routes by the calls that it knows, so it may miss a new named child without saying so.
   That was so before, for a cluster's first such call. Now it is so for each process that first comes below one. It was read, and not reproduced. [It has been ended since](../2027-01-10-business-ids-of-children.md).
-- A secret that names a folder puts the node's path into the incident.
+- A secret that names a folder puts the node's path into the incident. That has been ended since, for every error of the file.
 - Whoever may set a task's local variables can still move the placeholder within that input.
 - `millrace export`, gRPC and streamed jobs were not tried.
