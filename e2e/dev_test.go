@@ -18,7 +18,8 @@ import (
 
 // launchDev runs `millrace dev` on free ports until the test ends.
 func launchDev(t *testing.T) (d endpoint, httpAddress, grpcAddress string) {
-	dev := program(t, nil, binary, "dev", "--listen", "127.0.0.1:0", "--grpc-listen", "127.0.0.1:0")
+	// It is killed, so it cannot remove its folder of documents.
+	dev := program(t, []string{"TMPDIR=" + t.TempDir()}, binary, "dev", "--listen", "127.0.0.1:0", "--grpc-listen", "127.0.0.1:0")
 	dev.Stdout = nil
 	output, err := dev.StdoutPipe()
 	require.NoError(t, err)

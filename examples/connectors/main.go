@@ -88,7 +88,13 @@ func run(ctx context.Context) error {
 	if err := millrace.Start(); err != nil {
 		return err
 	}
-	defer func() { _ = errors.Join(millrace.Process.Kill(), millrace.Wait()) }()
+	defer func() {
+		// An interrupt lets it remove its temporary folder, but Windows cannot send one.
+		if millrace.Process.Signal(os.Interrupt) != nil {
+			_ = millrace.Process.Kill()
+		}
+		_ = millrace.Wait()
+	}()
 
 	if err := errors.Join(deploy(within, at["grpc"]), ship(within, kafka)); err != nil {
 		return err
