@@ -53,7 +53,8 @@ func (e *Engine) sendStoreCheck(to uint64, check *api.StoreCheck) {
 }
 
 func (e *Engine) receiveStoreCheck(from uint64, check *api.StoreCheck) {
-	switch c, poll := e.storeChecks, e.storeChecks.polls[check.Poll]; {
+	c := e.storeChecks
+	switch poll := c.polls[check.Poll]; {
 	case check.Vote == api.StoreCheck_ASKED && c.vote != nil:
 		c.vote(check.Marker, func(vote api.StoreCheck_Vote) {
 			e.loop.Post(func() { e.sendStoreCheck(from, &api.StoreCheck{Poll: check.Poll, Vote: vote}) })

@@ -24,7 +24,7 @@ const mostDocumentBytes = 1 << 30
 // documents returns all but the backend. The store is nil if the node has none.
 func (c *Config) documents() (config documents.Config, err error) {
 	config = documents.Config{MaxBytes: cmp.Or(int64(c.MaxDocument), documents.DefaultMaxBytes), SpoolDir: filepath.Join(c.Data, "uploads"), Logger: c.Logger}
-	config.ReceiptFile = filepath.Join(c.Data, "documents-receipt")
+	config.SentinelFile = filepath.Join(c.Data, "documents-sentinel")
 	switch {
 	case c.MaxDocument > mostDocumentBytes:
 		return config, errors.New("--max-document must be at most 1GiB")

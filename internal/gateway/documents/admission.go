@@ -17,10 +17,10 @@ import (
 // The rule: a node believes its store only once that is admitted. For this it writes a new marker, and the other nodes look for it.
 //
 //   - If a node with an admitted store answers, that decides.
-//   - Otherwise most nodes must answer, and each that has the current marker must see the new one and its own receipt; see receipt.go.
+//   - Otherwise most nodes must answer, and each that has the current marker must see the new one and its own sentinel; see sentinel.go.
 //     The catalog then names the new marker, which shuts out the store of any node that has not answered, if that is another.
 //
-// So only one store is in use at a time. An admission lasts for as long as the store is the same mount, and has the marker and the receipt.
+// So only one store is in use at a time. An admission lasts for as long as the store is the same mount, and has the marker and the sentinel.
 // A node that has not answered may have had the newer copy. So only with the votes of all does a node say that an object is missing.
 // See journal/2027-01-10-copies-of-the-store.md.
 
@@ -46,7 +46,7 @@ func (s *Service) admitted(ctx context.Context) (_ *admission, m marker, err err
 	if err != nil || a == nil {
 		return nil, m, err
 	}
-	hasReceipt, err := s.hasReceipt(ctx)
+	hasSentinel, err := s.hasSentinel(ctx)
 	if err != nil {
 		return nil, m, err
 	}
@@ -54,7 +54,7 @@ func (s *Service) admitted(ctx context.Context) (_ *admission, m marker, err err
 	if err != nil {
 		return nil, m, err
 	}
-	if !hasReceipt || mount != a.mount {
+	if !hasSentinel || mount != a.mount {
 		s.admission.CompareAndSwap(a, nil)
 		return nil, m, nil
 	}
@@ -96,7 +96,7 @@ func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, change func()
 		case a == nil:
 			return errStoreChanged
 		}
-		return s.leaveReceipt(ctx)
+		return s.leaveSentinel(ctx)
 	})
 	if err == nil && s.admission.Load() != before {
 		err = errStoreChanged
@@ -114,8 +114,8 @@ func (s *Service) openInOwnStore(ctx context.Context, object string) (io.ReadClo
 	if !errors.Is(err, fs.ErrNotExist) {
 		return content, err
 	}
-	if doubt := s.confirmations.do(ctx, func(ctx context.Context) error { return s.confirmCurrent(ctx, m.id) }); doubt != nil {
-		return nil, doubt
+	if unconfirmed := s.confirmations.do(ctx, func(ctx context.Context) error { return s.confirmCurrent(ctx, m.id) }); unconfirmed != nil {
+		return nil, unconfirmed
 	}
 	if after, _, _ := s.admitted(ctx); after != before {
 		return nil, errStoreChanged
@@ -154,7 +154,7 @@ func (s *Service) admit(ctx context.Context, needsAll bool) error {
 		if err := s.proveShared(ctx, m, needsAll); err != nil {
 			return err
 		}
-		if err := s.leaveReceipt(ctx); err != nil {
+		if err := s.leaveSentinel(ctx); err != nil {
 			return err
 		}
 		s.admission.Store(&admission{mount})
@@ -177,7 +177,7 @@ func (s *Service) proveShared(ctx context.Context, current marker, needsAll bool
 			return err
 		}
 		if current.id != 0 {
-			if isVouchedFor, err := s.countVotes(ctx, next.id, needsAll); isVouchedFor || err != nil {
+			if isAttested, err := s.countVotes(ctx, next.id, needsAll); isAttested || err != nil {
 				return errors.Join(err, s.Store.Remove(ctx, markerOf(next.id)))
 			}
 		}

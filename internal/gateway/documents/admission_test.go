@@ -70,7 +70,7 @@ func TestNodesThatAllRestartOnAnOlderCopyWaitForTheOperator(t *testing.T) {
 		requireUploads(t, api.Code_UNAVAILABLE, nodes...)
 		_, _, err := nodes[0].checkStore(t.Context())
 		require.ErrorContains(t, err, "older copy", name)
-		require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`receipt-\w+`).FindString(err.Error())), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`sentinel-\w+`).FindString(err.Error())), nil, 0o600))
 		requireUploads(t, api.Code_OK, nodes[1], nodes[0], nodes[2])
 	}
 }
@@ -124,16 +124,16 @@ func TestACopyThatTakesThePlaceOfARunningNodesFolderIsRefused(t *testing.T) {
 	}
 }
 
-func TestANodeWithAnOldDiskIsVouchedFor(t *testing.T) {
+func TestANodeWithAnOldDiskIsAdmittedByAnother(t *testing.T) {
 	c, dir, nodes := threeNodes(t)
-	old, err := os.ReadFile(nodes[0].ReceiptFile)
+	old, err := os.ReadFile(nodes[0].SentinelFile)
 	require.NoError(t, err)
 	requireUploads(t, api.Code_OK, nodes[0])
-	require.NoError(t, os.WriteFile(nodes[0].ReceiptFile, old, 0o600))
+	require.NoError(t, os.WriteFile(nodes[0].SentinelFile, old, 0o600))
 	requireUploads(t, api.Code_OK, c.restart(t, dir, nodes[0])...)
 }
 
-func TestConcurrentUploadsAfterARestartOfAllSucceedAndLeaveOneReceiptForEachNode(t *testing.T) {
+func TestConcurrentUploadsAfterARestartOfAllSucceedAndLeaveOneSentinelForEachNode(t *testing.T) {
 	c, dir, nodes := threeNodes(t)
 	codes := make([]api.Code, 60)
 	nodes = c.restart(t, dir, nodes...)
@@ -143,7 +143,7 @@ func TestConcurrentUploadsAfterARestartOfAllSucceedAndLeaveOneReceiptForEachNode
 	}
 	uploads.Wait()
 	require.Equal(t, make([]api.Code, len(codes)), codes)
-	receipts, err := filepath.Glob(filepath.Join(dir, receiptPrefix+"*"))
+	sentinels, err := filepath.Glob(filepath.Join(dir, sentinelPrefix+"*"))
 	require.NoError(t, err)
-	require.Len(t, receipts, len(nodes))
+	require.Len(t, sentinels, len(nodes))
 }

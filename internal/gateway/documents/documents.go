@@ -45,8 +45,8 @@ type Config struct {
 	MaxBytes int64
 	// SpoolDir is a folder on this node, in which uploads wait until they are whole.
 	SpoolDir string
-	// ReceiptFile is on this node too, and must outlast a restart.
-	ReceiptFile string
+	// SentinelFile is on this node too, and must outlast a restart.
+	SentinelFile string
 	// Peers is nil for a node that is alone.
 	Peers  Peers
 	Logger *slog.Logger
@@ -58,7 +58,7 @@ type Service struct {
 	spooled room
 	// admission is nil until the store is known to be the cluster's.
 	admission                          atomic.Pointer[admission]
-	receipt                            receipt
+	sentinel                           sentinel
 	admissions, changes, confirmations batcher
 	// unauthenticated counts the links that are being looked up.
 	unauthenticated atomic.Int32

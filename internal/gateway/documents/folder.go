@@ -39,9 +39,9 @@ type mounted struct {
 	count  uint64
 }
 
-// path spreads the objects over 1,024 folders. Markers and receipts lie above those, where an operator finds them.
+// path spreads the objects over 1,024 folders. Markers and sentinels lie above those, where an operator finds them.
 func (f inFolder) path(object string) string {
-	if strings.HasPrefix(object, markerPrefix) || strings.HasPrefix(object, receiptPrefix) {
+	if strings.HasPrefix(object, markerPrefix) || strings.HasPrefix(object, sentinelPrefix) {
 		return filepath.Join(f.dir, object)
 	}
 	return filepath.Join(f.dir, object[:2], object)

@@ -58,7 +58,7 @@ func (c *cluster) node(t *testing.T, dir string) *Service {
 
 func (c *cluster) start(t *testing.T, dir, data string) *Service {
 	s := New(Config{
-		Store: InFolder(dir), MaxBytes: 100, SpoolDir: data, ReceiptFile: filepath.Join(data, "receipt"),
+		Store: InFolder(dir), MaxBytes: 100, SpoolDir: data, SentinelFile: filepath.Join(data, "sentinel"),
 		Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name },
 		Backend: gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) { done(c.answer(req)) }),
 	})

@@ -42,7 +42,7 @@ func (s *Service) votesOn(ctx context.Context, marker uint64) iter.Seq[api.Store
 }
 
 // countVotes returns an error unless the votes admit this node's store. It reports whether a node with an admitted store has decided that.
-func (s *Service) countVotes(ctx context.Context, next uint64, needsAll bool) (isVouchedFor bool, _ error) {
+func (s *Service) countVotes(ctx context.Context, next uint64, needsAll bool) (isAttested bool, _ error) {
 	nodes := 1
 	counts := map[api.StoreCheck_Vote]int{}
 	for vote := range s.votesOn(ctx, next) {
@@ -56,11 +56,11 @@ func (s *Service) countVotes(ctx context.Context, next uint64, needsAll bool) (i
 			counts[vote]++
 		}
 	}
-	switch hasReceipt, err := s.hasReceipt(ctx); {
+	switch hasSentinel, err := s.hasSentinel(ctx); {
 	case err != nil:
 		return false, err
-	case !hasReceipt:
-		return false, s.lostReceipt()
+	case !hasSentinel:
+		return false, s.lostSentinel()
 	case counts[api.StoreCheck_OTHER] > 0:
 		return false, errors.New("the nodes have different copies of the store: " + shareTheStore)
 	case counts[api.StoreCheck_OUTDATED] > 0:
@@ -93,7 +93,7 @@ func (s *Service) Vote(ctx context.Context, marker uint64) (api.StoreCheck_Vote,
 	}
 	switch a, _, err := s.admitted(ctx); {
 	case errors.Is(err, errNoMarker):
-		if id, err := loadReceipt(s.ReceiptFile); id == 0 {
+		if id, err := loadSentinel(s.SentinelFile); id == 0 {
 			return api.StoreCheck_ABSTAINS, err
 		}
 		return api.StoreCheck_SHUT_OUT, nil
@@ -106,10 +106,10 @@ func (s *Service) Vote(ctx context.Context, marker uint64) (api.StoreCheck_Vote,
 	case !isShared:
 		return api.StoreCheck_OTHER, nil
 	}
-	hasReceipt, err := s.hasReceipt(ctx)
-	if err != nil || hasReceipt {
+	hasSentinel, err := s.hasSentinel(ctx)
+	if err != nil || hasSentinel {
 		return api.StoreCheck_SHARED, err
 	}
-	s.report(s.lostReceipt())
+	s.report(s.lostSentinel())
 	return api.StoreCheck_OUTDATED, nil
 }

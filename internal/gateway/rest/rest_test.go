@@ -90,7 +90,7 @@ func withStore(t testing.TB, engine api.Backend) *Mux {
 	m := New(engine)
 	m.ServeDocuments(documents.New(documents.Config{
 		Store: gatewaytest.Store{}, Backend: engine, MaxBytes: 1 << 10, SpoolDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return "cluster" },
-		ReceiptFile: filepath.Join(t.TempDir(), "receipt"),
+		SentinelFile: filepath.Join(t.TempDir(), "sentinel"),
 		Peers: func(context.Context, uint64) (<-chan api.StoreCheck_Vote, int) {
 			votes := make(chan api.StoreCheck_Vote, 1)
 			votes <- api.StoreCheck_SHARED_AND_ADMITTED
