@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -13,6 +14,9 @@ type storeChecks struct {
 	vote  func(marker uint64, answer func(api.StoreCheck_Vote))
 	polls map[uint64]storePoll
 }
+
+// storePollLife is longer than anybody waits for votes.
+const storePollLife = 5 * time.Second
 
 type storePoll struct {
 	awaited map[uint64]bool
@@ -26,7 +30,7 @@ func (e *Engine) VoteOnStores(vote func(marker uint64, answer func(api.StoreChec
 }
 
 // PollStores is a documents.Peers for a node that has joined. It is safe on any goroutine.
-func (e *Engine) PollStores(ctx context.Context, marker uint64) (<-chan api.StoreCheck_Vote, int) {
+func (e *Engine) PollStores(_ context.Context, marker uint64) (<-chan api.StoreCheck_Vote, int) {
 	awaited := map[uint64]bool{}
 	members := e.catalog.Map().Members
 	for _, member := range members {
@@ -38,7 +42,7 @@ func (e *Engine) PollStores(ctx context.Context, marker uint64) (<-chan api.Stor
 	e.loop.Post(func() {
 		poll := e.rand.Uint64()
 		e.storeChecks.polls[poll] = storePoll{awaited, votes}
-		context.AfterFunc(ctx, func() { e.loop.Post(func() { delete(e.storeChecks.polls, poll) }) })
+		e.loop.After(storePollLife, func() { delete(e.storeChecks.polls, poll) })
 		for _, member := range members {
 			if awaited[member.Id] {
 				e.sendStoreCheck(member.Id, &api.StoreCheck{Poll: poll, Marker: marker})

@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Peers asks the other nodes to vote on a marker, and returns how many there are. It delivers at most one vote of each, until ctx ends.
+// Peers asks the other nodes to vote on a marker, and returns how many there are. It delivers at most one vote of each.
 type Peers func(ctx context.Context, marker uint64) (votes <-chan api.StoreCheck_Vote, count int)
 
 const voteTimeout = 2 * time.Second
