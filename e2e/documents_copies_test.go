@@ -59,7 +59,7 @@ func useCopies(t *testing.T, prefix, root string) {
 	}
 	mustUpload(c, c.Nodes...)
 
-	t.Log("A rolling restart onto a copy is refused, also when it is complete.")
+	t.Log("A rolling restart onto a copy is refused, also once no node has the original.")
 	copyStore("first", "older")
 	for _, n := range c.Nodes[1:] {
 		startOn("older", n)

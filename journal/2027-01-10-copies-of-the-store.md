@@ -1,10 +1,10 @@
 # Telling the store of documents from its copies
 
-**cloned-disk-passes is still open, and the marker's name still has the inode number.** This entry records a search for a rule that needs no such number.
+**cloned-disk-passes is ended, and the inode numbers are gone.** The nodes now vote on a store. This entry has the first attempt, which lost, and then that rule.
 
 ## The problem
 
-[The present rule](2027-01-10-documents.md#two-wrong-answers-that-a-check-found) accepts a clone of a disk. It would also refuse a shared folder whose inode number differs between machines, though no such file system was tried.
+[The former rule](2027-01-10-documents.md#two-wrong-answers-that-a-check-found) accepted a clone of a disk. It would also refuse a shared folder whose inode number differs between machines, though no such file system was tried.
 
 Until one of them is written, a clone and its original have the same content, so nothing that was stored earlier tells them apart.
 A rule can let the first writer win, or ask other running nodes. Only the first kind notices a stale copy after all nodes have restarted,
@@ -12,7 +12,7 @@ and only if each acknowledged upload has left a trace outside the store.
 
 ## What was built, and reverted
 
-In `6a7101c3`, each upload and each removal ends by writing a new marker, which a compare-and-swap in the catalog makes the current one. It deletes the inode numbers, and a move needs no operator.
+In the commit "Try a marker that each use of the store of documents replaces, in place of its location", each upload and each removal ends by writing a new marker, which a compare-and-swap in the catalog makes the current one. It deletes the inode numbers, and a move needs no operator.
 Its test shows that the copy which is written first remains the store, and that the other answers 503 and forgets no removal.
 That test replaced three, since a copy is no longer refused if it comes first. Only that package's tests ran.
 
@@ -36,9 +36,44 @@ A real node would also have to read the marker's id from the catalog, and not fr
 | The leader of the document's shard reads the new object before the commit | The uploader and the leader may both have the copy. |
 | Each shard has a marker of its own, which a commit replaces by compare-and-swap | No wrong answer was found, and an upload needs no further group. But shards can settle on different copies, so each node answers 503 for some documents until an operator merges the folders. |
 
-## What is left
+The last rule looked like the one to build, and that was a wrong guess. It lets a clone win by writing first, so the original answers 503 for an acknowledged upload, which the test of the
+known issue forbids. Its compare-and-swap would queue a shard's uploads. And a backup would name markers that the live cluster has removed since. It was not built.
 
-The last rule is the one to build. RESERVE would return the shard's marker, and COMMIT and the forgetting of a discard would replace it. Both successors of a split would inherit it.
-It needs a measurement of the contention within one shard, and a way to remove former markers.
-With the first rule in front of it, a copy would be refused at once while any proven node runs, and the inode numbers could go without a loss.
-No rule removes the bytes that a copy had when it was made, or is safe for a copy that was made file by file during uploads.
+## The rule that stands
+
+It joins the first two rules of that table, and closes their gap with a trace that each node keeps on its own disk. The log's entries are unchanged.
+
+| Part | What it ends |
+|---|---|
+| A starting node writes a new marker, and the others look for it. A node whose store is admitted decides. | A clone beside running nodes. Such a start writes nothing to the catalog. |
+| Without such a node, most must answer and none may object. The catalog then names the new marker. | A disagreement after a restart of all, and the former store after a move. |
+| Before it acknowledges a change, a node replaces its sentinel, an empty object whose name it saves on its own disk. | An older copy on all nodes, also after a rolling restart. |
+| A node holds its folder open, and needs a new admission if the path leads elsewhere. | A copy that is mounted under a running node. |
+| A node says that an object is missing only if all others answer, and none has written to another store. | A 409 while the node with the newer store is away. |
+
+An ordinary upload asks no other node and no further shard. Concurrent uploads of one node share a sentinel. A move needs no step besides the copy.
+Each of six conditions in the code was taken out in turn, and a test of `internal/gateway/documents` failed each time.
+`e2e/documents_copies_test.go` has real nodes, with a folder and with S3: a rolling restart onto a copy, a move while a node is down, and a promoted standby.
+The restore is in `e2e/documents_test.go`. No network file system and no cloned block device was tried.
+
+### The cost
+
+Three nodes and a Python client shared four cores of a machine whose load was 30 to 50. The files had 20 kB, and the store was a local folder. The builds alternated, without the profile.
+No upload failed, and every fifth was read back.
+
+| | Inode numbers | Votes and sentinels |
+|---|---|---|
+| One writer, median in ms | 9.0, 16.3, 11.7 | 19.3, 13.4, 18.5 |
+| 48 writers, uploads a second | 808, 728, 669 | 543, 493, 410 |
+| 48 writers, p99 in ms | 102, 130, 139 | 175, 242, 221 |
+
+So small uploads lose a third of their rate. The sentinel adds four syncs to each batch, or a PUT and a DELETE in S3, and each check reads one more object. No profile was taken, and S3 was not timed.
+A sentinel that is written only every few seconds would cost little, but would miss the last uploads before a kill.
+
+### What no vote can know
+
+- Most nodes may restart on an older copy while every node that has written since is down. They then take it for the store, which the inode number would have refused for a plain copy.
+  The later documents get 503 through them, and the returning node refuses uploads, until an operator settles on one store. If that is the older copy, those documents get 409.
+  Waiting for all nodes would prevent it, but then one dead node would stop uploads after a restart of all. The attempt in the background does wait for all, so only a request or a removal passes over a silent node.
+- Nothing removes the bytes in a store that is shut out, and nothing checks a copy that was made file by file during uploads.
+- A bucket has no mount. If an endpoint comes to lead to a copy for one running node, and that has the node's latest sentinel, the node does not notice.

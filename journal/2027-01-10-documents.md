@@ -78,7 +78,7 @@ No network file system was tried. Three other rules were rejected without being 
 - A new marker for each upload. Every upload would pass through the catalog.
 - Each shard demands its latest object. Different shards could settle on different copies.
 
-**cloned-disk-passes** is what remains. A clone of a disk keeps its inode numbers, and a copy on another disk can get the same number by chance. To tell those apart, nodes would have to look for each other's fresh writes. [Some such rules](2027-01-10-copies-of-the-store.md) were weighed later.
+**cloned-disk-passes** remained, since a clone of a disk keeps its inode numbers. [A vote of the nodes](2027-01-10-copies-of-the-store.md) has since replaced this rule.
 
 **An erasure passed a lost attachment.** Now a loss counts as repaired only when every shard's attachments are confirmed, and until then the losing shard keeps its erasures unfinished, which holds back their replies.
 That covers children too, which a refusal of the request would not. The price is that those erasures wait for all shards, also in a cluster without documents.
