@@ -103,3 +103,4 @@ To compare inode numbers as well would spare those containers. But it would stop
 | Real nodes with `--arbiter also`, each case followed by a roll: a restore, a promotion, adding and dropping the flag after an upgrade, a drain, and three splits whose new node is down | Every node became ready, and every start was kept. The first run of the promotion failed because our script had not ordered it. |
 | Random stops, reboots, wipes, older copies and spare machines under load, with `only` and with `also` growing to six nodes | 34 rounds kept all 7,719 starts, and none waited. |
 | `promisecheck -seed 91003 -nodes 4 -duration 120s -faults forgetful,twobad,planned,stale,wipe,reboot,rebootall,reboot2,kill,isolate -hold 0.4 -rate 10 -story-rate 5`, with `--arbiter also --trust-state-dir` | Nothing was lost or wrong in 6,345 requests. **It failed on 51 late timers.** The three that it printed fell due while a replica and the arbiter of their shard were both down. That is the arbiter's first price, which this checker does not know. |
+| A random script in the simulation, which is not kept. Two or three nodes move onto copies or empty disks while one is down, in both roles and under each flag, and most return. Each move awaits readiness, except sometimes the arbiter's. | 5,200 runs denied nothing, and every node that moved in turn became ready. Without the two changes, 167 of the first 1,200 failed. |
