@@ -32,6 +32,8 @@ func inputTask(id, source string) string {
 	return `<task id="` + id + `"><extensionElements><zeebe:ioMapping><zeebe:input target="v" source="=` + source + `"/></zeebe:ioMapping></extensionElements></task>`
 }
 
+const jobTask = `<serviceTask id="t%d"><extensionElements><zeebe:taskDefinition type="work"/></extensionElements></serviceTask>`
+
 const costlyStart = `<startEvent id="at%d"><timerEventDefinition>
 	<timeDuration>=if sum(for i in 1..300 return sqrt(i)) > 0 then "P1D" else "P2D"</timeDuration></timerEventDefinition></startEvent>`
 
@@ -40,6 +42,7 @@ var costlyFiles = map[string][]byte{
 	"tasks":       inProcess(repeated(7000, `<task id="t%d"/>`)),
 	"inner tasks": inProcess(`<subProcess id="sub"><startEvent id="inner"/>` + repeated(7000, `<task id="t%d"/>`) + `</subProcess>`),
 	"jobs":        bpmntest.Sketch("p", "start -> t0\n"+repeated(2000, "t%d: serviceTask; job work\nt%[1]d -> end%[1]d\nend%[1]d: endEvent\n")),
+	"wide":        inProcess(repeated(3000, jobTask) + strings.Repeat("<group/>", 15_000)),
 	"drawings":    inProcess(strings.Repeat("<group/>", 20_000)),
 	"contexts":    inProcess(repeated(4, inputTask("t%d", "["+strings.Repeat("{},", 20_000)+"1]"))),
 	"names":       inProcess(repeated(4, inputTask("t%d", "["+strings.Repeat("a+b,", 15_000)+"1]"))),
@@ -124,6 +127,30 @@ func TestTheWorkOfAnExcerptCoversItsStatements(t *testing.T) {
 			return fixedStatements + statementsPerWork*p.Excerpt.Work
 		}
 	})
+}
+
+func TestTheJobPriorityOfAProcessIsReadOnce(t *testing.T) {
+	workOfPriority := func(jobs int) int {
+		work := func(priority string) int {
+			processes, err := Parse("m.bpmn", inProcess(
+				`<extensionElements><zeebe:jobPriorityDefinition priority="`+priority+`"/></extensionElements>`+repeated(jobs, jobTask)))
+			require.NoError(t, err)
+			return processes[0].Excerpt.Work
+		}
+		return work("=rank") - work("10000")
+	}
+	require.Positive(t, workOfPriority(1))
+	require.Equal(t, workOfPriority(1), workOfPriority(100))
+}
+
+func TestEachProcessOfAFileHasItsOwnJobPriority(t *testing.T) {
+	processes, err := Parse("m.bpmn", wrap(repeated(2, `<process id="p%d" isExecutable="true"><startEvent id="s%[1]d"/>
+		<extensionElements><zeebe:jobPriorityDefinition priority="%[1]d"/></extensionElements>`+strings.Replace(jobTask, "%d", "%[1]d", 1)+`</process>`)))
+	require.NoError(t, err)
+	require.Len(t, processes, 2)
+	for n, p := range processes {
+		require.Equal(t, fmt.Sprint(n), p.elements[fmt.Sprint("t", n)].Job.Priority.Static)
+	}
 }
 
 func TestAnExcerptHasOnlyWhatItsProcessNeeds(t *testing.T) {

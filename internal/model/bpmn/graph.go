@@ -21,6 +21,8 @@ type graph struct {
 
 func (p *parser) process(n *node) *Process {
 	p.needed = map[*part]bool{n.part: true}
+	p.current = n
+	p.defaultPriority = nil
 	g := graph{parser: p, links: map[link]*Element{}}
 	g.Process = &Process{ID: p.identify(n), namedStarts: map[namedStart]*Element{}, elements: map[string]*Element{}}
 	name := strings.TrimSpace(n.attr("name"))

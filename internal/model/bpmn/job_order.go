@@ -13,13 +13,17 @@ const (
 // jobPriority returns the priority of an element's jobs, or else that of its process.
 func (p *parser) jobPriority(task *node) Text {
 	definition := task.extension(priorityTag)
-	if definition == nil || strings.TrimSpace(definition.attr("priority")) == "" {
-		process := task
-		for process.parent != nil && !process.is("process") {
-			process = process.parent
-		}
-		definition = process.extension(priorityTag)
+	if definition != nil && strings.TrimSpace(definition.attr("priority")) != "" {
+		return p.priorityFrom(definition)
 	}
+	if p.defaultPriority == nil {
+		priority := p.priorityFrom(p.current.extension(priorityTag))
+		p.defaultPriority = &priority
+	}
+	return *p.defaultPriority
+}
+
+func (p *parser) priorityFrom(definition *node) Text {
 	priority := p.optional(definition, "priority")
 	priority.Static = strings.TrimSpace(priority.Static)
 	if _, err := strconv.ParseInt(priority.Static, 10, 32); err != nil && priority.Static != "" {

@@ -115,6 +115,9 @@ type parser struct {
 	associated map[string][]*node
 	// needed has the parts of the file that the current process needs.
 	needed map[*part]bool
+	// current is that process, and defaultPriority its priority for jobs, once a job has needed it.
+	current         *node
+	defaultPriority *Text
 }
 
 type problem struct {
