@@ -25,6 +25,7 @@ identified by number. The `raw` histograms have been removed from the benchmark'
 | `growth-*` | 12 nodes growing to 24: during the moves, at the same rate after them, and their score. |
 | `bursts-M*` | The timer storm and the signal fan-out of [workloads.md](../../../docs/benchmarks.md#the-workload) at M times their size, with a loss of power. |
 | `verify-N*` | Verdicts and fault logs on N machines, and the reports of the shipments that ran at the same time on 24 machines. |
+| `verify-12-version-4*` | The verdicts, fault logs and controls of [faults on twelve machines](../2027-01-10-faults-on-twelve-machines.md), in the order of its runs. |
 | `verify-5-round-2.txt` | The verdict on five machines at `eb6de02`. |
 | `verify-hour-*` | Verdicts of an hour of `verify` on five nodes with seed 1639923477. |
 | `calibration.csv` | The speed of each machine, as the milliseconds for 1,500,000 stores into a Python dictionary, best of three, at up to six times in an hour. Machines 60 to 63 ran the generators. Machine 2 was replaced before its times were collected. |
