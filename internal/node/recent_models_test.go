@@ -157,24 +157,22 @@ func TestExpressionsSeeTheKeyAndTheBusinessIDOfTheirInstance(t *testing.T) {
 	m.equalJSON(`{"ids":["KP-2"]}`, m.instance(m.start(`"businessId":"KP-2"`))["variables"])
 }
 
-func TestACallCanGiveItsChildABusinessID(t *testing.T) {
+func TestAChildHasItsParentsBusinessIDOrNone(t *testing.T) {
 	m := newModeler(t)
 	m.deploy("customs", "declare: serviceTask; job declare\nstart -> declare")
-	for attribute, expected := range map[string]any{"": "KP-1", `businessId=""`: nil, `businessId="fixed"`: "fixed", `businessId="=parcel"`: "P-7", `businessId="=none"`: nil} {
-		model := bytes.Replace(bpmntest.Sketch("p", "c: callActivity; call customs\nstart -> c"), []byte("processId="), []byte(attribute+" processId="), 1)
-		m.upload(200, "<default>", "p.bpmn", model)
-		m.start(`"businessId":"KP-1","variables":{"parcel":"P-7"}`)
+	caller := func(attribute string) []byte {
+		return bytes.Replace(bpmntest.Sketch("p", "c: callActivity; call customs\nstart -> c"), []byte("processId="), []byte(attribute+" processId="), 1)
+	}
+	for attribute, expected := range map[string]any{"": "KP-1", `businessId=""`: nil} {
+		m.upload(200, "<default>", "p.bpmn", caller(attribute))
+		m.start(`"businessId":"KP-1"`)
 		job := m.job("declare")
 		require.Equal(t, expected, job["businessId"], attribute)
-		if expected == "P-7" {
-			found := m.call(200, `POST /v2/process-instances/search {"filter":{"businessId":"P-7"}}`)["items"].([]any)
-			require.Len(t, found, 1)
-			require.Equal(t, job["processInstanceKey"], found[0].(members)["processInstanceKey"])
-		}
 		m.complete(job, "{}")
 	}
-	m.deploy("p", "c: callActivity; call customs businessId =parcel\nstart -> c")
-	require.Contains(t, m.search("incidents", m.start(`"variables":{"parcel":[]}`))[0].(members)["errorMessage"], "business id")
+	for _, attribute := range []string{`businessId="fixed"`, `businessId="=parcel"`} {
+		require.Contains(t, m.upload(400, "<default>", "p.bpmn", caller(attribute))["detail"], "cannot have a business id of its own", attribute)
+	}
 }
 
 func TestCancelListenersRunBeforeAnInstanceIsTerminated(t *testing.T) {
