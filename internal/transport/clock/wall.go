@@ -126,7 +126,7 @@ func (n *Node) sampleClock(node uint64, c *clockBounds, wall, from, to time.Dura
 	c.sample(wall, from, to)
 	if !before && c.onProbation(to) && !n.clocksAreMoved() {
 		n.Logger.Warn("a clock has jumped ahead, and counts again once that has lasted or another clock confirms it",
-			"node", node, "by", (c.low - c.trusted).Round(time.Second), "wait", (c.probationEnds - to).Round(time.Second))
+			"peer", node, "by", (c.low - c.trusted).Round(time.Second), "wait", (c.probationEnds - to).Round(time.Second))
 	}
 }
 
