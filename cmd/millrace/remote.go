@@ -172,6 +172,9 @@ func (r *remote) do(ctx context.Context, call remoteCall, reply any) error {
 	case neverConnected(failure):
 		return fmt.Errorf("%w\nIs a node running there? Start one with `millrace up`, or give --address", failure)
 	}
+	if problem, ok := errors.AsType[*rest.Problem](failure); ok && problem.Detail == rest.NoSuchRoute {
+		return fmt.Errorf("%w\nThe node may run an earlier release, as it does until an upgrade's switch. `millrace status` shows its version", failure)
+	}
 	return failure
 }
 

@@ -194,6 +194,9 @@ func readCandidate(folder string) (*replay.Candidate, error) {
 	if folder == "" {
 		return nil, errors.New("give --candidate, a folder with BPMN and DMN files")
 	}
+	if info, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) || err == nil && !info.IsDir() {
+		return nil, fmt.Errorf("--candidate %s is not a folder: give one with BPMN and DMN files", folder)
+	}
 	var files []string
 	err := fs.WalkDir(os.DirFS(folder), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && slices.Contains([]string{".bpmn", ".dmn"}, strings.ToLower(filepath.Ext(path))) {

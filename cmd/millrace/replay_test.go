@@ -70,6 +70,7 @@ func TestReplayGatesARelease(t *testing.T) {
 		"matches no element":               {longer, "--stub", "wiegh={}"},
 		"must be a JSON object or null":    {longer, "--stub", "weigh=3"},
 		"has no .bpmn or .dmn file":        {t.TempDir()},
+		"is not a folder":                  {filepath.Join(t.TempDir(), "absent")},
 	} {
 		_, err := run(fails...)
 		require.ErrorContains(t, err, want)

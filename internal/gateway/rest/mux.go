@@ -30,10 +30,13 @@ type Endpoint struct {
 	Actions api.Actions
 }
 
+// NoSuchRoute is the detail of the answer to an unknown path. Earlier releases give the same.
+const NoSuchRoute = "there is no such route: /openapi.json lists them"
+
 func newMux() *Mux {
 	m := &Mux{paths: http.NewServeMux(), methods: map[string]methods{}}
 	m.paths.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, cmp.Or(sandboxOnly(r), unserved(r), problem(http.StatusNotFound, "NOT_FOUND", "there is no such route: /openapi.json lists them")))
+		refuse(w, r, cmp.Or(sandboxOnly(r), unserved(r), problem(http.StatusNotFound, "NOT_FOUND", NoSuchRoute)))
 	})
 	return m
 }
