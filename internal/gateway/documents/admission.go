@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,10 +15,12 @@ import (
 
 // The problem: a copy of the store looks like the store, and a clone of its disk even has the same inode numbers.
 //
-// The rule: a node believes its store only once that is admitted. For this it writes a new marker, and the other nodes look for it.
+// The rule: a node believes its store only once that is admitted. The store must have the node's sentinel; see sentinel.go.
+// The node then writes a new marker, and the other nodes look for it.
 //
 //   - If a node with an admitted store answers, that decides.
-//   - Otherwise most nodes must answer, and each that has the current marker must see the new one and its own sentinel; see sentinel.go.
+//   - Otherwise most nodes must answer, and each that has the current marker must see the new one and its own sentinel.
+//     One that has written, and now lacks the current marker, counts as silent, since its disk may only be unmounted.
 //     The catalog then names the new marker, which shuts out the store of any node that has not answered, if that is another.
 //
 // So only one store is in use at a time. An admission lasts for as long as the store is the same mount, and has the marker and the sentinel.
@@ -80,6 +83,10 @@ func (s *Service) checkStore(ctx context.Context) (*admission, marker, error) {
 // inOwnStore checks before a change of the store, so that a wrong one is left alone, and after it, since a disk may have been unmounted meanwhile.
 func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, change func() error) error {
 	before, m, err := s.checkStore(ctx)
+	if forRemoval && errors.Is(err, errUnwritable) && s.checkOwner(m) == nil {
+		// A full store has no room for the admission, until this has made some. The removal is repeated after that.
+		return errors.Join(err, change())
+	}
 	if err == nil && forRemoval {
 		err = s.checkOwner(m)
 	}
@@ -96,7 +103,7 @@ func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, change func()
 		case a == nil:
 			return errStoreChanged
 		}
-		return s.leaveSentinel(ctx)
+		return s.leaveSentinel(ctx, false)
 	})
 	if err == nil && s.admission.Load() != before {
 		err = errStoreChanged
@@ -151,10 +158,13 @@ func (s *Service) admit(ctx context.Context, needsAll bool) error {
 		if err != nil {
 			return err
 		}
+		if hasSentinel, err := s.hasSentinel(ctx); m.id != 0 && (err != nil || !hasSentinel) {
+			return cmp.Or(err, s.lostSentinel())
+		}
 		if err := s.proveShared(ctx, m, needsAll); err != nil {
 			return err
 		}
-		if err := s.leaveSentinel(ctx); err != nil {
+		if err := s.leaveSentinel(ctx, true); err != nil {
 			return err
 		}
 		s.admission.Store(&admission{mount})

@@ -1,10 +1,15 @@
 package documents
 
 import (
+	"context"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,7 +75,7 @@ func TestNodesThatAllRestartOnAnOlderCopyWaitForTheOperator(t *testing.T) {
 		requireUploads(t, api.Code_UNAVAILABLE, nodes...)
 		_, _, err := nodes[0].checkStore(t.Context())
 		require.ErrorContains(t, err, "older copy", name)
-		require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`sentinel-\w+`).FindString(err.Error())), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`sentinel-[\w-]+`).FindString(err.Error())), nil, 0o600))
 		requireUploads(t, api.Code_OK, nodes[1], nodes[0], nodes[2])
 	}
 }
@@ -131,6 +136,91 @@ func TestANodeWithAnOldDiskIsAdmittedByAnother(t *testing.T) {
 	requireUploads(t, api.Code_OK, nodes[0])
 	require.NoError(t, os.WriteFile(nodes[0].SentinelFile, old, 0o600))
 	requireUploads(t, api.Code_OK, c.restart(t, dir, nodes[0])...)
+}
+
+func TestANodeWithAnOldOrDamagedDiskHoldsUpNoRestartOfAll(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		c, dir, nodes := threeNodes(t)
+		old, err := os.ReadFile(nodes[0].SentinelFile)
+		require.NoError(t, err)
+		requireUploads(t, api.Code_OK, nodes[0], nodes[0], nodes[0], nodes[0])
+		if isDamaged {
+			copy(old[len(sentinelPrefix):], "0123456789abcdef")
+		}
+		require.NoError(t, os.WriteFile(nodes[0].SentinelFile, old, 0o600))
+		nodes = c.restart(t, dir, nodes...)
+		requireUploads(t, api.Code_OK, nodes[1], nodes[0], nodes[2])
+
+		older := copyOf(t, dir) // The sentinel that the old disk did not know must not vouch for this.
+		requireUploads(t, api.Code_OK, nodes[0])
+		requireUploads(t, api.Code_UNAVAILABLE, c.restart(t, older, nodes...)...)
+	}
+}
+
+func TestAWriterThatReturnsToAnOlderCopyWaitsForItsFiles(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	older := copyOf(t, dir)
+	requireUploads(t, api.Code_OK, nodes[0])
+	d := c.document
+	c.stop(nodes[0])
+	onCopy := c.restart(t, older, nodes[1:]...)
+	requireUploads(t, api.Code_OK, onCopy...)
+	writer := c.restart(t, older, nodes[0])[0]
+	requireUploads(t, api.Code_UNAVAILABLE, writer)
+	requireReads(t, api.Code_UNAVAILABLE, d, append(onCopy, writer)...)
+
+	for _, object := range []string{d.Object, writer.sentinels.latest.Load().String()} {
+		require.NoError(t, writer.putText(t.Context(), object, "due: 12"))
+	}
+	requireUploads(t, api.Code_OK, writer)
+	requireReads(t, api.Code_OK, d, append(onCopy, writer)...)
+}
+
+func TestOneNodesCopyIsNotTakenWhileTheStoreIsUnmounted(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	onCopy := c.restart(t, copyOf(t, dir), nodes[0])[0]
+	away := filepath.Join(t.TempDir(), "away")
+	require.NoError(t, os.Rename(dir, away))
+	requireUploads(t, api.Code_UNAVAILABLE, onCopy, nodes[1], nodes[2])
+	require.NoError(t, os.Rename(away, dir))
+	requireUploads(t, api.Code_OK, c.restart(t, dir, onCopy)[0], nodes[1], nodes[2])
+}
+
+// A fullStore creates objects, but has no room for their bytes for as long as it has one.
+type fullStore struct {
+	Store
+	with string
+}
+
+func (f fullStore) Put(ctx context.Context, object string, content *io.SectionReader) error {
+	large, err := f.Open(ctx, f.with)
+	if err != nil {
+		return f.Store.Put(ctx, object, content)
+	}
+	return errors.Join(syscall.ENOSPC, large.Close(), f.Store.Put(ctx, object, io.NewSectionReader(strings.NewReader(""), 0, 0)))
+}
+
+func TestADeletionFreesAStoreThatWasFullAtTheStart(t *testing.T) {
+	c := &cluster{name: "live"}
+	dir := t.TempDir()
+	node := c.node(t, dir)
+	requireUploads(t, api.Code_OK, node)
+	d := c.document
+	node = c.restart(t, dir, node)[0]
+	node.Store = fullStore{node.Store, d.Object}
+	requireUploads(t, api.Code_UNAVAILABLE, node, node)
+	markers, err := filepath.Glob(filepath.Join(dir, markerPrefix+"*"))
+	require.NoError(t, err)
+	require.Len(t, markers, 1)
+
+	require.Equal(t, api.Code_OK, node.Delete(t.Context(), "", "", "invoice").Code)
+	c.name = "restored"
+	require.Equal(t, 1, node.Collect(t.Context(), 1))
+	requireReads(t, api.Code_OK, d, node)
+	c.name = "live"
+	require.Equal(t, 1, node.Collect(t.Context(), 1), "it forgets nothing before the store is admitted")
+	require.Zero(t, node.Collect(t.Context(), 1))
+	requireUploads(t, api.Code_OK, node)
 }
 
 func TestConcurrentUploadsAfterARestartOfAllSucceedAndLeaveOneSentinelForEachNode(t *testing.T) {

@@ -29,6 +29,8 @@ type Store interface {
 	Open(ctx context.Context, object string) (io.ReadCloser, error)
 	// Remove succeeds for a missing object too.
 	Remove(ctx context.Context, object string) error
+	// List returns the sentinels whose names begin with a prefix.
+	List(ctx context.Context, prefix string) ([]string, error)
 	// Mount changes when the store's name has come to lead elsewhere, as after its disk was mounted again. It means nothing to other nodes.
 	Mount(ctx context.Context) (uint64, error)
 }
@@ -58,7 +60,7 @@ type Service struct {
 	spooled room
 	// admission is nil until the store is known to be the cluster's.
 	admission                          atomic.Pointer[admission]
-	sentinel                           sentinel
+	sentinels                          sentinels
 	admissions, changes, confirmations batcher
 	// unauthenticated counts the links that are being looked up.
 	unauthenticated atomic.Int32

@@ -112,6 +112,22 @@ func (f inFolder) Remove(ctx context.Context, object string) error {
 	})
 }
 
+func (f inFolder) List(ctx context.Context, prefix string) ([]string, error) {
+	var objects []string
+	if err := f.call(ctx, func() error {
+		entries, err := os.ReadDir(f.dir)
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), prefix) {
+				objects = append(objects, entry.Name())
+			}
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
+
 func (f inFolder) Mount(ctx context.Context) (uint64, error) {
 	var count uint64
 	if err := f.call(ctx, func() (err error) {

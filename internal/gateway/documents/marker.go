@@ -27,7 +27,10 @@ const markerPrefix = "owner-"
 
 const shareTheStore = "give all nodes the same --documents, and mount its disk"
 
-var errNoMarker = errors.New("this is not the cluster's store, or it is an older copy")
+var (
+	errNoMarker   = errors.New("this is not the cluster's store, or it is an older copy")
+	errUnwritable = errors.New("the store takes no new object")
+)
 
 // A marker is one that has been read from this node's store.
 type marker struct {
@@ -67,8 +70,13 @@ func (s *Service) chooseStore(ctx context.Context, proposed uint64) (uint64, err
 	return response.Key, nil
 }
 
+// putText removes what a failure has left, since no shard lists the object.
 func (s *Service) putText(ctx context.Context, object, text string) error {
-	return s.Store.Put(ctx, object, io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
+	err := s.Store.Put(ctx, object, io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", errUnwritable, err), s.Store.Remove(ctx, object))
+	}
+	return nil
 }
 
 func (s *Service) has(ctx context.Context, object string) (bool, error) {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -21,34 +21,61 @@ import (
 //
 // The rule: before a node acknowledges a change of the store, it puts an empty object with a new name there, and saves that name
 // on its own disk. A copy that was made before the change lacks this sentinel.
+//
+// A node's sentinels are numbered. If the store has a later one instead, it is the node's own disk that is the older copy.
 
-const sentinelPrefix = "sentinel-"
+const (
+	sentinelPrefix = "sentinel-"
+	seriesFormat   = sentinelPrefix + "%016x-"
+	sentinelFormat = seriesFormat + "%016x-%08x"
+)
 
-func sentinelOf(id uint64) string { return fmt.Sprintf("%s%016x", sentinelPrefix, id) }
-
+// A sentinel's series is drawn once for each data folder. Its nonce tells it from one that a failed attempt has left.
 type sentinel struct {
-	replacing sync.Mutex
-	// id is zero if the node has left none.
-	id atomic.Uint64
+	series, number uint64
+	nonce          uint32
 }
 
-// loadSentinel takes a damaged file for none, like a node with a new disk.
-func loadSentinel(path string) (uint64, error) {
+func (s sentinel) String() string { return fmt.Sprintf(sentinelFormat, s.series, s.number, s.nonce) }
+
+func parseSentinel(text string) (s sentinel, _ bool) {
+	_, err := fmt.Sscanf(text, sentinelFormat, &s.series, &s.number, &s.nonce)
+	return s, err == nil
+}
+
+func (s sentinel) withChecksum() string {
+	return fmt.Sprintf("%s %08x\n", s, crc32.ChecksumIEEE([]byte(s.String())))
+}
+
+type sentinels struct {
+	replacing sync.Mutex
+	// latest is nil if the node has left none, or has not yet read its file.
+	latest atomic.Pointer[sentinel]
+}
+
+// loadSentinel returns nil if the node has left none. It takes a damaged file for none, like a node with a new disk.
+func loadSentinel(path string) (*sentinel, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil, nil
 	}
-	id, _ := strconv.ParseUint(string(text), 16, 64)
-	return id, err
+	if s, _ := parseSentinel(string(text)); s.withChecksum() == string(text) {
+		return &s, err
+	}
+	return nil, err
 }
 
 // saveSentinel writes in place, since one sector is written whole or not at all.
-func saveSentinel(path string, id uint64, isFirst bool) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+func saveSentinel(path string, s sentinel, isFirst bool) error {
+	flags := os.O_CREATE | os.O_WRONLY
+	if isFirst {
+		flags |= os.O_TRUNC
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%016x", id)
+	_, err = file.WriteString(s.withChecksum())
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil && isFirst {
 		err = folder.Sync(vfs.Default, filepath.Dir(path))
@@ -56,46 +83,72 @@ func saveSentinel(path string, id uint64, isFirst bool) error {
 	return err
 }
 
-// hasSentinel is true also if the node has left none.
+// hasSentinel is true also if the node has left none, or if the store has a later one.
 func (s *Service) hasSentinel(ctx context.Context) (bool, error) {
 	for {
-		id := s.sentinel.id.Load()
-		if id == 0 {
+		own := s.sentinels.latest.Load()
+		if own == nil {
 			saved, err := loadSentinel(s.SentinelFile)
-			if saved == 0 {
+			if saved == nil {
 				return true, err
 			}
-			s.sentinel.id.CompareAndSwap(0, saved)
+			s.sentinels.latest.CompareAndSwap(nil, saved)
 			continue
 		}
-		if isThere, err := s.has(ctx, sentinelOf(id)); isThere || err != nil || id == s.sentinel.id.Load() {
+		if isThere, err := s.has(ctx, own.String()); isThere || err != nil {
 			return isThere, err
 		}
+		_, highest, err := s.listSeries(ctx, own.series)
+		if own == s.sentinels.latest.Load() {
+			return highest > own.number, err
+		}
 	}
+}
+
+func (s *Service) listSeries(ctx context.Context, series uint64) (objects []string, highest uint64, _ error) {
+	objects, err := s.Store.List(ctx, fmt.Sprintf(seriesFormat, series))
+	for _, object := range objects {
+		if found, ok := parseSentinel(object); ok {
+			highest = max(highest, found.number)
+		}
+	}
+	return objects, highest, err
 }
 
 func (s *Service) lostSentinel() error {
-	return fmt.Errorf("this is an older copy of the cluster's store, since it lacks this node's latest writes: %s. "+
-		"If only this copy is left, create an empty file %s in it", shareTheStore, sentinelOf(s.sentinel.id.Load()))
+	return fmt.Errorf("this is an older copy of the cluster's store, since it lacks this node's latest writes: %s, or copy the newer files into it. "+
+		"If only this copy is left, create an empty file %s in it", shareTheStore, s.sentinels.latest.Load())
 }
 
-func (s *Service) leaveSentinel(ctx context.Context) error {
-	s.sentinel.replacing.Lock()
-	defer s.sentinel.replacing.Unlock()
-	former, err := loadSentinel(s.SentinelFile)
+// leaveSentinel replaces the node's sentinel. For an admission it also replaces those that a crash or a newer disk has left.
+func (s *Service) leaveSentinel(ctx context.Context, forAdmission bool) error {
+	s.sentinels.replacing.Lock()
+	defer s.sentinels.replacing.Unlock()
+	saved, err := loadSentinel(s.SentinelFile)
 	if err != nil {
 		return err
 	}
-	id := rand.Uint64() | 1
-	if err := s.putText(ctx, sentinelOf(id), ""); err != nil {
+	next := sentinel{series: rand.Uint64(), nonce: rand.Uint32()}
+	var former []string
+	if saved != nil {
+		var highest uint64
+		former = []string{saved.String()}
+		if forAdmission {
+			if former, highest, err = s.listSeries(ctx, saved.series); err != nil {
+				return err
+			}
+		}
+		next.series, next.number = saved.series, max(saved.number, highest)+1
+	}
+	if err := s.putText(ctx, next.String(), ""); err != nil {
 		return err
 	}
-	if err := saveSentinel(s.SentinelFile, id, former == 0); err != nil {
+	if err := saveSentinel(s.SentinelFile, next, saved == nil); err != nil {
 		return err
 	}
-	s.sentinel.id.Store(id)
-	if former == 0 {
-		return nil
+	s.sentinels.latest.Store(&next)
+	for _, object := range former {
+		err = errors.Join(err, s.Store.Remove(ctx, object))
 	}
-	return s.Store.Remove(ctx, sentinelOf(former))
+	return err
 }

@@ -51,16 +51,14 @@ func (s *Service) countVotes(ctx context.Context, next uint64, needsAll bool) (i
 			return true, nil
 		case api.StoreCheck_OTHER_AND_ADMITTED:
 			return false, errors.New("this is a copy of the cluster's store, since a node that uses that does not see what this one writes: " + shareTheStore)
+		case api.StoreCheck_SHUT_OUT:
+			counts[silent]++
 		default:
-			nodes++
 			counts[vote]++
 		}
+		nodes++
 	}
-	switch hasSentinel, err := s.hasSentinel(ctx); {
-	case err != nil:
-		return false, err
-	case !hasSentinel:
-		return false, s.lostSentinel()
+	switch {
 	case counts[api.StoreCheck_OTHER] > 0:
 		return false, errors.New("the nodes have different copies of the store: " + shareTheStore)
 	case counts[api.StoreCheck_OUTDATED] > 0:
@@ -93,7 +91,7 @@ func (s *Service) Vote(ctx context.Context, marker uint64) (api.StoreCheck_Vote,
 	}
 	switch a, _, err := s.admitted(ctx); {
 	case errors.Is(err, errNoMarker):
-		if id, err := loadSentinel(s.SentinelFile); id == 0 {
+		if saved, err := loadSentinel(s.SentinelFile); saved == nil {
 			return api.StoreCheck_ABSTAINS, err
 		}
 		return api.StoreCheck_SHUT_OUT, nil

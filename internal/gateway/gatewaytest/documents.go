@@ -31,5 +31,8 @@ func (Store) Open(context.Context, string) (io.ReadCloser, error) {
 	return io.NopCloser(strings.NewReader(content)), nil
 }
 
+// List implements documents.Store.
+func (Store) List(context.Context, string) ([]string, error) { return nil, nil }
+
 // Mount implements documents.Store.
 func (Store) Mount(context.Context) (uint64, error) { return 0, nil }

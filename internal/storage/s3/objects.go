@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -42,6 +43,17 @@ func (o Objects) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 // Remove succeeds for a missing object too.
 func (o Objects) Remove(ctx context.Context, name string) error {
 	return o.about(name, o.client.RemoveObject(ctx, o.bucket, o.key(name), minio.RemoveObjectOptions{}))
+}
+
+// List returns the objects whose names begin with a prefix.
+func (o Objects) List(ctx context.Context, prefix string) (names []string, _ error) {
+	for object := range o.client.ListObjectsIter(ctx, o.bucket, minio.ListObjectsOptions{Prefix: o.key(prefix)}) {
+		if object.Err != nil {
+			return nil, o.about(prefix, object.Err)
+		}
+		names = append(names, path.Base(object.Key))
+	}
+	return names, o.about(prefix, ctx.Err())
 }
 
 // Mount is always the same, since a bucket is not mounted.
