@@ -70,10 +70,21 @@ No upload failed, and every fifth was read back.
 So small uploads lose a third of their rate. The sentinel adds four syncs to each batch, or a PUT and a DELETE in S3, and each check reads one more object. No profile was taken, and S3 was not timed.
 A sentinel that is written only every few seconds would cost little, but would miss the last uploads before a kill.
 
+### What a check found
+
+All four showed on real nodes, and each has a test in `admission_test.go`.
+
+| Find | Fix |
+|---|---|
+| A store that was full at a start could not be freed, since a removal needed an admission, and that needs a new marker. Each refused upload also left an empty marker, 700 in 45 s. | The owner removes the bytes anyway, and forgets them only once it is admitted. A failed marker is removed. |
+| One node's copy became the store when the others' disk was unmounted for a moment, because their votes counted as answers. | They count as silent. |
+| One node on an older disk stopped all uploads after a restart of all, since the store lacked the sentinel that its disk named. | Sentinels are numbered, and a later one will do. The file has a checksum. An admission removes the node's other sentinels, so crashes leave none. |
+| The writer of a document that the copy lacked was admitted by the others, and the 503 turned into 409. | Now that an older disk can be told from an older store, no vote admits a node without its sentinel. |
+
 ### What no vote can know
 
 - Most nodes may restart on an older copy while every node that has written since is down. They then take it for the store, which the inode number would have refused for a plain copy.
-  The later documents get 503 through them, and the returning node refuses uploads, until an operator settles on one store. If that is the older copy, those documents get 409.
+  The later documents get 503 through them, and the returning node refuses uploads, until an operator settles on one store. This is [a limit of the fault model](bugs/2027-01-10-older-store-outlives-writer.md).
   Waiting for all nodes would prevent it, but then one dead node would stop uploads after a restart of all. The attempt in the background does wait for all, so only a request or a removal passes over a silent node.
 - Nothing removes the bytes in a store that is shut out, and nothing checks a copy that was made file by file during uploads.
 - A bucket has no mount. If an endpoint comes to lead to a copy for one running node, and that has the node's latest sentinel, the node does not notice.

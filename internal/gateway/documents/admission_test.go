@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // threeNodes returns a cluster whose nodes have each uploaded.
@@ -174,6 +175,17 @@ func TestAWriterThatReturnsToAnOlderCopyWaitsForItsFiles(t *testing.T) {
 	}
 	requireUploads(t, api.Code_OK, writer)
 	requireReads(t, api.Code_OK, d, append(onCopy, writer)...)
+}
+
+func TestAnOlderCopyIsRefusedAfterItsLastWriterHasLostItsDisk(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	older := copyOf(t, dir)
+	requireUploads(t, api.Code_OK, nodes[0])
+	require.NoError(t, os.Remove(nodes[0].SentinelFile))
+	code := read(t, c.restart(t, older, nodes...)[1], c.document)
+	knownissue.Expect(t, "older-store-outlives-writer", "is called missing", func(t testing.TB) {
+		require.Equal(t, api.Code_UNAVAILABLE, code, "an acknowledged document is called missing")
+	})
 }
 
 func TestOneNodesCopyIsNotTakenWhileTheStoreIsUnmounted(t *testing.T) {

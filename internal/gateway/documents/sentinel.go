@@ -134,11 +134,13 @@ func (s *Service) leaveSentinel(ctx context.Context, forAdmission bool) error {
 		var highest uint64
 		former = []string{saved.String()}
 		if forAdmission {
-			if former, highest, err = s.listSeries(ctx, saved.series); err != nil {
-				return err
-			}
+			former, highest, err = s.listSeries(ctx, saved.series)
 		}
-		next.series, next.number = saved.series, max(saved.number, highest)+1
+		if err != nil {
+			return err
+		}
+		next.series = saved.series
+		next.number = max(saved.number, highest) + 1
 	}
 	if err := s.putText(ctx, next.String(), ""); err != nil {
 		return err
