@@ -62,6 +62,16 @@ func TestTextsComeBackAsTheyWere(t *testing.T) {
 	roundTrip(t, dictionary, patchwork(random, dictionary, 2*maxAddress))
 }
 
+// Quadratic work would take hours here.
+func TestLongRunsOfAShortPatternComeBack(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for period := 1; period <= 2*minCopied; period++ {
+		text := bytes.Repeat(noise(random, period, 256), (maxAddress+maxDictionary)/period)
+		roundTrip(t, nil, text)
+		roundTrip(t, text[:maxDictionary/2], text)
+	}
+}
+
 func TestWhatTheDictionaryHasIsNotSent(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	dictionary := noise(random, 300<<10, 256)

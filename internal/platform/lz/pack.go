@@ -85,16 +85,17 @@ func Pack(dictionary [][]byte, text []byte, yield func()) []byte {
 			yield()
 		}
 		source, offset := s.find(address)
-		if offset >= len(source) {
+		// The bytes that are copied must have been unpacked before. Comparing more than that would take quadratic time in a run of one byte.
+		distance := s.textStart + at - address
+		if offset >= len(source) || distance < minCopied {
 			at += searchStride
 			continue
 		}
-		before := equalBefore(text[:at], source[:offset], at-done)
-		length := before + equalFrom(text[at:], source[offset:])
+		before := equalBefore(text[:at], source[:offset], min(at-done, distance))
 		start := at - before
 		address -= before
-		// The bytes that are copied must have been unpacked before.
-		length = min(length, s.textStart+start-address, maxAddress-address)
+		most := min(distance, maxAddress-address)
+		length := min(most, before+equalFrom(text[at:min(len(text), start+most+block)], source[offset:]))
 		if length < minCopied {
 			at += searchStride
 			continue
