@@ -91,6 +91,7 @@ type (
 	}
 	erasureReads interface {
 		Erased(instance uint64) bool
+		HasOutlastingChildren(businessID string) bool
 	}
 	jobReads interface {
 		StoredLeases(now int64, visit func(JobChange))

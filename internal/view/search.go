@@ -47,6 +47,8 @@ type Search struct {
 	// A search of some trees of calls has a clause for their children, and the keys of their roots.
 	children *clause
 	roots    map[uint64]bool
+	// isOutlasted says that children with the filter's business id may have outlasted their root.
+	isOutlasted bool
 	// ofVariables says that those are the keys of variables. slotCursor is then how far the first one's slot has been read.
 	ofVariables bool
 	slotCursor  []byte
@@ -132,6 +134,7 @@ func (s *Search) findNamed() bool {
 		return false
 	}
 	s.instances = instances
+	s.isOutlasted = s.req.WithoutChildren && state.HasOutlastingChildren(c.Operands[0].Text)
 	return !s.wantChildren(c)
 }
 
@@ -564,7 +567,7 @@ func (s *Search) pauseBefore(kept shard.Kept, rank uint64) bool {
 
 // Found returns the page. It may be called as soon as the search has Begun, to cut the search short.
 func (s *Search) Found() *api.Found {
-	if s.req.WithoutChildren && (!s.lookUp || len(s.instances) > 0) {
+	if s.req.WithoutChildren && (!s.lookUp || len(s.instances) > 0 || s.isOutlasted) {
 		s.found.MayHaveChildren = true // Some have not been looked at.
 	}
 	if !s.over() {

@@ -1,23 +1,37 @@
-# A search by business id misses a child that outlasts its root
+# A search by business id missed a child that outlasted its root
 
-This bug is open, and a46fcb10 has it too.
+a46fcb10 has this bug.
 
-**How it shows.** A root is cancelled, and ends at once. Its child waits for a `canceling` listener that no worker serves. Once the root is gone,
-a search by their business id answers 200 with nothing, although the child is active. A search by `$like` or by the root's key finds it.
+**How it showed.** A root is cancelled, and ends at once. Its child waits for a `canceling` listener that no worker serves. Once the root was gone,
+a search by their business id answered 200 with nothing, although the child was active. A search by `$like` or by the root's key found it.
 That was seen on three real nodes with a retention of 2 s and a dedup window of a minute, for spread children and others, after an expiry and after an erasure.
-Within that minute, all were found. With the default settings it takes a week, or a day after an erasure.
-By the code, a child that has ended later than its root is missed too, for that much of the end of its retention.
+With the default settings it took a week, or a day after an erasure.
 
-**Cause.** The search asks other shards only if the id's shard has a row for a start that may have children. That row goes with the root's
-request ids. Nothing tells the root that a descendant is still kept.
+**Cause.** The search asked other shards only if the id's shard had a row for a start that may have children. That row goes with the root's
+request ids, and nothing told the root that a descendant was still kept.
 
-**Designs.** None was built.
+**Fix.** The commit that sends an erasure or an expiry to a child with a business id also writes a row for that child, under a hash of the id and the parent's call tree.
+A sweep asks about the child with the existing `InstanceQuery`, and deletes the row once the child and the rows under its own call tree have gone.
+The root's call tree is in the id's slot, so a search that meets a row there asks all shards. The rule does not ask why a child is still there.
+A spread call that is cancelled before it has named its child has a row until the cancellation is confirmed. Two kinds of child
+report themselves with a new envelope: one whose parent an earlier release may have deleted, and one whose parent has lost the call in an accepted loss.
+`internal/shard/erasure/outlasting_children.go` has the protocol.
 
-| Design | Difficulty |
+| Other design, not built | Difficulty |
 |---|---|
 | A search that finds no root asks all shards | Each look-up of an unknown id needs them all, and a later root with the same id hides the child again. |
 | A parent ends only after its children | It changes what a cancellation's reply means, and when an id is free again. |
-| The root's row stays until its erasures are confirmed | Each child must confirm for all below it, perhaps after weeks, and an erasure's reply waits for those envelopes. |
-| A child that is still active after its termination registers at its root's slot | It is the cheapest. It needs a new envelope, row and sweep, and a conversion for the children that are waiting already. A spread child that learns of its cancellation only after the row has gone is missed until then. |
+| The root's row stays until its erasures are confirmed | It keeps the erased request id and business id for as long as a child waits, and an erasure's reply waits for those envelopes. |
+| A child that is still active after its termination registers at its root's slot | It seemed the cheapest. But a spread child that learns of its cancellation only after the root's row has gone is missed until then. |
+| A row under each parent, and not under its call tree | The rows would go one level for each question, so a deep chain would keep them for many windows. |
 
-**Test.** `TestAChildThatOutlastsItsRootIsFoundByBusinessID` is expected to fail.
+**Cost.** It was counted, and not timed. When a tree with a business id is deleted, each child costs one row, one sweep and one question, and more questions at doubling
+pauses if it stays. Deleting an instance without calls or without a business id writes nothing more. A search by business id makes one more seek.
+The hash stays for up to a dedup window after the last child, and until then a search by that id asks all shards. An upgrade sends one envelope for each child with a business id whose
+parent is on another shard, or is gone.
+
+**Limits.** After an upgrade, a child whose root had already gone is found once its shard's walk over the old instances has reached it.
+After an accepted loss, only the children that are still running report themselves.
+
+**Tests.** `TestAChildThatOutlastsItsRootIsFoundByBusinessID`, and `internal/shard/outlasting_children_test.go`. Its random test checks the invariant after every step, under late
+envelopes, splits, restarts, and erasures at all levels. On three real nodes, the four cases above were found at each of five times up to 85 s. They were also missed under a46fcb10, and found after an upgrade of that cluster.

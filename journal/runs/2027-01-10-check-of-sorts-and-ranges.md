@@ -4,7 +4,7 @@ Real node processes of 2db7987b, unchanged, were driven over REST by a script.
 
 ## Found
 
-[A search by business id misses a child that outlasts its root](../bugs/2027-01-10-outlasting-child-missed.md). That is still open.
+[A search by business id misses a child that outlasts its root](../bugs/2027-01-10-outlasting-child-missed.md). That has since been fixed.
 
 ## What held
 

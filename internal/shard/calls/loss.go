@@ -108,6 +108,7 @@ func (ct *Table) onQuestionAboutCall(t *record.Throw) {
 func (ct *Table) markOrphan(t *record.Throw) {
 	if i := ct.Instances.Get(t.Orphan); i != nil && IsRunningChild(i.Instance) && t.AfterLoss == ct.LatestLoss() {
 		ct.Rows.Put(rows.Aux(i.Key, rows.AuxOrphan), rows.NumberValue(t.AfterLoss))
+		ct.Eraser.ReportOutlastingChild(i.Instance, 0)
 	}
 }
 

@@ -102,6 +102,7 @@ func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64, actor 
 // deleteJournal deletes an ended instance, and keeps its request ids until idsEnd. The tombstone is nil if its retention is over.
 func (e *Eraser) deleteJournal(i *instances.Instance, idsEnd int64, tombstone *record.Tombstone) {
 	key := i.Key
+	e.keepBusinessID(i)
 	for _, child := range slices.Collect(process.Children(key, i.Tail())) {
 		e.eraseChild(key, child)
 	}
@@ -172,11 +173,12 @@ func (e *Eraser) forget(instance uint64) bool {
 func (e *Eraser) eraseChild(parent, child uint64) {
 	row := e.Rows.Get(erasedKey(parent))
 	batch, _ := splitErased(row)
+	e.watchChild(parent, child)
 	e.Outbox.Follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: parent, Child: child, Expired: row == nil, Batch: batch}})
 }
 
-// NoteChild remembers the child of a cancelled spread call, which the parent's journal may not show.
-func (e *Eraser) NoteChild(parent, child uint64) {
+// noteChild remembers the child of a cancelled spread call, which the parent's journal may not show.
+func (e *Eraser) noteChild(parent, child uint64) {
 	if e.Instances.Kept(parent) {
 		e.Rows.Put(rows.Aux(parent, rows.AuxChild).Key(child), []byte{})
 	} else {

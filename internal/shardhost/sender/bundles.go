@@ -53,7 +53,7 @@ func bundleKindOf(sent *shard.Outgoing) bundleKind {
 		return childUpdates
 	case m.InstanceQuery != nil:
 		return queries
-	case m.Erasure != nil:
+	case m.Erasure != nil, m.OutlastingChild != nil:
 		return erasures
 	default:
 		return notBundled

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A cancelled root ends at once, while its child waits for a listener that no worker serves.
@@ -31,7 +30,5 @@ func TestAChildThatOutlastsItsRootIsFoundByBusinessID(t *testing.T) {
 		w.must(len(left) == 1 && left[0].Instance.State == api.State_ACTIVE, "the tree has %v", left)
 		found = find(byID)
 	})
-	knownissue.Expect(t, "outlasting-child-missed", "the active child is missed", func(t testing.TB) {
-		require.Len(t, found.Items, 1, "the active child is missed")
-	})
+	require.Len(t, found.Items, 1, "the active child is missed")
 }
