@@ -472,11 +472,12 @@ func (x *Caller) GetOpenedAt() int64 {
 
 // Call asks for a child instance, or says that its parent no longer waits for it.
 type Call struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Caller     *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Cancelled  bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	BusinessId string                 `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
-	Variables  []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Caller    *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Cancelled bool                   `protobuf:"varint,2,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// A cancellation has it only if the parent does not know the child yet.
+	BusinessId string `protobuf:"bytes,3,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Variables  []byte `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
 	// A loss has been accepted, so the parent is to be told if no result is going to come. Without a binding, that is all it asks.
 	AfterLoss bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// The latest loss that the parent's shard knew of when it made the call.

@@ -96,6 +96,77 @@ func (x *Erasure) GetBatch() uint64 {
 	return 0
 }
 
+// OutlastingChild tells the shard of a business id about a child that has inherited it, and whose parent may be gone.
+type OutlastingChild struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Child    uint64                 `protobuf:"fixed64,1,opt,name=child,proto3" json:"child,omitempty"`
+	CallTree uint64                 `protobuf:"fixed64,2,opt,name=call_tree,json=callTree,proto3" json:"call_tree,omitempty"`
+	// The report is dropped if the receiver keeps this instance. It is zero if the parent has lost the call.
+	Parent uint64 `protobuf:"fixed64,3,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Of the business id.
+	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutlastingChild) Reset() {
+	*x = OutlastingChild{}
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutlastingChild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutlastingChild) ProtoMessage() {}
+
+func (x *OutlastingChild) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutlastingChild.ProtoReflect.Descriptor instead.
+func (*OutlastingChild) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutlastingChild) GetChild() uint64 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *OutlastingChild) GetCallTree() uint64 {
+	if x != nil {
+		return x.CallTree
+	}
+	return 0
+}
+
+func (x *OutlastingChild) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *OutlastingChild) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // DocumentErasure says that the instance which an upload has named has been erased. Objects are never used again, so it is harmless twice.
 type DocumentErasure struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -108,7 +179,7 @@ type DocumentErasure struct {
 
 func (x *DocumentErasure) Reset() {
 	*x = DocumentErasure{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +191,7 @@ func (x *DocumentErasure) String() string {
 func (*DocumentErasure) ProtoMessage() {}
 
 func (x *DocumentErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +204,7 @@ func (x *DocumentErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentErasure.ProtoReflect.Descriptor instead.
 func (*DocumentErasure) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DocumentErasure) GetInstance() uint64 {
@@ -162,7 +233,7 @@ type DocumentAttachment struct {
 
 func (x *DocumentAttachment) Reset() {
 	*x = DocumentAttachment{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +245,7 @@ func (x *DocumentAttachment) String() string {
 func (*DocumentAttachment) ProtoMessage() {}
 
 func (x *DocumentAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +258,7 @@ func (x *DocumentAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentAttachment.ProtoReflect.Descriptor instead.
 func (*DocumentAttachment) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DocumentAttachment) GetInstance() uint64 {
@@ -222,7 +293,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +305,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +318,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -319,7 +390,7 @@ type KeptID struct {
 
 func (x *KeptID) Reset() {
 	*x = KeptID{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +402,7 @@ func (x *KeptID) String() string {
 func (*KeptID) ProtoMessage() {}
 
 func (x *KeptID) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +415,7 @@ func (x *KeptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptID.ProtoReflect.Descriptor instead.
 func (*KeptID) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeptID) GetReaches() []*Reach {
@@ -433,7 +504,7 @@ type RecoveredSignal struct {
 
 func (x *RecoveredSignal) Reset() {
 	*x = RecoveredSignal{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +516,7 @@ func (x *RecoveredSignal) String() string {
 func (*RecoveredSignal) ProtoMessage() {}
 
 func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +529,7 @@ func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredSignal.ProtoReflect.Descriptor instead.
 func (*RecoveredSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveredSignal) GetName() string {
@@ -509,7 +580,7 @@ type InstanceQuery struct {
 
 func (x *InstanceQuery) Reset() {
 	*x = InstanceQuery{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +592,7 @@ func (x *InstanceQuery) String() string {
 func (*InstanceQuery) ProtoMessage() {}
 
 func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +605,7 @@ func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceQuery.ProtoReflect.Descriptor instead.
 func (*InstanceQuery) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InstanceQuery) GetReach() *Reach {
@@ -571,7 +642,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +654,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +667,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -629,7 +700,12 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x14\n" +
-	"\x05batch\x18\x04 \x01(\x04R\x05batch\"E\n" +
+	"\x05batch\x18\x04 \x01(\x04R\x05batch\"p\n" +
+	"\x0fOutlastingChild\x12\x14\n" +
+	"\x05child\x18\x01 \x01(\x06R\x05child\x12\x1b\n" +
+	"\tcall_tree\x18\x02 \x01(\x06R\bcallTree\x12\x16\n" +
+	"\x06parent\x18\x03 \x01(\x06R\x06parent\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\"E\n" +
 	"\x0fDocumentErasure\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x16\n" +
 	"\x06upload\x18\x02 \x01(\fR\x06upload\"H\n" +
@@ -686,29 +762,30 @@ func file_millrace_record_v1_retention_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_retention_proto_rawDescData
 }
 
-var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_millrace_record_v1_retention_proto_goTypes = []any{
 	(*Erasure)(nil),            // 0: millrace.record.v1.Erasure
-	(*DocumentErasure)(nil),    // 1: millrace.record.v1.DocumentErasure
-	(*DocumentAttachment)(nil), // 2: millrace.record.v1.DocumentAttachment
-	(*Answer)(nil),             // 3: millrace.record.v1.Answer
-	(*KeptID)(nil),             // 4: millrace.record.v1.KeptID
-	(*RecoveredSignal)(nil),    // 5: millrace.record.v1.RecoveredSignal
-	(*InstanceQuery)(nil),      // 6: millrace.record.v1.InstanceQuery
-	(*Settings)(nil),           // 7: millrace.record.v1.Settings
-	(*Reach)(nil),              // 8: millrace.record.v1.Reach
-	(*api.Delivery)(nil),       // 9: millrace.v1.Delivery
+	(*OutlastingChild)(nil),    // 1: millrace.record.v1.OutlastingChild
+	(*DocumentErasure)(nil),    // 2: millrace.record.v1.DocumentErasure
+	(*DocumentAttachment)(nil), // 3: millrace.record.v1.DocumentAttachment
+	(*Answer)(nil),             // 4: millrace.record.v1.Answer
+	(*KeptID)(nil),             // 5: millrace.record.v1.KeptID
+	(*RecoveredSignal)(nil),    // 6: millrace.record.v1.RecoveredSignal
+	(*InstanceQuery)(nil),      // 7: millrace.record.v1.InstanceQuery
+	(*Settings)(nil),           // 8: millrace.record.v1.Settings
+	(*Reach)(nil),              // 9: millrace.record.v1.Reach
+	(*api.Delivery)(nil),       // 10: millrace.v1.Delivery
 }
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
-	8, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
-	9, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	8, // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
-	8, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9,  // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
+	10, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
+	9,  // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
+	9,  // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_retention_proto_init() }
@@ -723,7 +800,7 @@ func file_millrace_record_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_retention_proto_rawDesc), len(file_millrace_record_v1_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
