@@ -10,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 func packedIfLarge(doc []byte) variables.Packed {
@@ -75,6 +76,7 @@ func smallValues(inst *Instance) (all []string) {
 }
 
 func TestRandomModelsHandOutPackedJobs(t *testing.T) {
+	short.Skip(t)
 	packedJobs := 0
 	for seed := range uint64(60) {
 		packedJobs += wander(t, seed).packed.packedJobs

@@ -15,6 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // A story is a script that a build of format 2 has played, with the rows that it had on the way.
@@ -133,6 +134,7 @@ func readStories(t *testing.T, path string, names ...string) (stories []story) {
 }
 
 func TestWorkOfFormat2RunsToItsEndFromAnyCommit(t *testing.T) {
+	short.Skip(t)
 	for _, s := range readStories(t, "testdata/format2.jsonl.gz") {
 		for at, still := range s.Stills {
 			t.Run(fmt.Sprint(s.Name, "/", at), func(t *testing.T) {

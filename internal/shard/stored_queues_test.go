@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // Up to cluster version 3 a suspended instance queued its inputs. These tests open rows of such instances, which a46fcb10 has stored.
@@ -32,6 +33,7 @@ func withStoredQueue(t *testing.T, name string, play func(t *testing.T, c *clust
 
 // Format 3 kept no out-of-order write for a modification. The steps before the bar were made in that format.
 func TestOnlyTheOwnVariablesOfAnOldModificationAreRestored(t *testing.T) {
+	short.Skip(t)
 	for story, want := range map[string]string{"am|": "300", "pm|": "300", "amb|": "2", "am|b": "2", "am|s": "100", "a|mb": "2", "ao|": "1", "aLmL|": "300", "amM|": "400", "aO|": "7", "ams|": "100", "amsb|": "2"} {
 		before, after, _ := strings.Cut(story, "|")
 		withStoredQueue(t, "format 3 "+before, func(t *testing.T, c *cluster, key uint64) {

@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // Each story is told with and without a suspension of the whole call tree around it, and must leave the same jobs. Only
 // a held throw changes them, to those behind the bar. A step is a job and its result, a write to the parent, or one of
 // the requests in the table.
 func TestASuspensionOfACallTreeLeavesTheSameJobs(t *testing.T) {
+	short.Skip(t)
 	const pay = "pay: serviceTask; job pay\nstart -> pay\n"
 	const call = "leg: callActivity; call q\nship: serviceTask; job ship\nleg -> ship\n"
 	const review = "review: userTask; with userTask\nstart -> review\n"

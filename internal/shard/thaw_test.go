@@ -19,6 +19,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // A frozenCluster has the rows of a random cluster in which a46fcb10 had suspended some instances, and the outcome
@@ -134,6 +135,7 @@ func (c *cluster) mustHaveThawed(versionsBefore map[uint64]uint64) {
 }
 
 func TestSuspendedInstancesOfVersionThreeEndAsTheyWouldHaveThere(t *testing.T) {
+	short.Skip(t)
 	all := readFrozenClusters(t)
 	require.Len(t, all, 100)
 	for n, f := range all {

@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/view/index"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
@@ -114,6 +115,7 @@ func plainlySorted(req *api.Search, items []*api.Item) []*api.Item {
 }
 
 func TestASortedPageIsThatOfAPlainSortAtItsPosition(t *testing.T) {
+	short.Skip(t)
 	random := rand.New(rand.NewPCG(1, 3))
 	f := newFixture(t)
 	f.startReviews(random, 2500, 500)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // refusalOf requires that a request is refused before the backend sees it.
@@ -47,6 +48,7 @@ func withStrayMember(t *testing.T, typ reflect.Type) (texts []string) {
 }
 
 func TestEveryRouteRefusesAnUnknownNameAtEveryDepth(t *testing.T) {
+	short.Skip(t)
 	for _, route := range routes {
 		require.Contains(t, refusalOf(t, route.method, route.path+"?stray=1", ""), `"stray"`)
 		switch body := route.request.body; body {

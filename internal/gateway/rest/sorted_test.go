@@ -18,6 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
@@ -144,6 +145,7 @@ func TestAnyOrderServesAnyNumberOfMatches(t *testing.T) {
 }
 
 func TestASortedPageAtAnyOffsetIsThatOfAPlainSort(t *testing.T) {
+	short.Skip(t)
 	l := tasksOf(12_000)
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, task := range l {

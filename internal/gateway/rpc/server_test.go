@@ -30,6 +30,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 type text = wrapperspb.BytesValue
@@ -104,6 +105,7 @@ func randomText(random *rand.Rand) []byte {
 }
 
 func TestConcurrentCallsOfAnySizeGetTheirOwnAnswers(t *testing.T) {
+	short.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, repeat)
 		conn := r.dial(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // An endlessQueue answers every poll in full. Each job has an instance of its own, with the same key.
@@ -102,6 +103,7 @@ func (q *endlessQueue) during(d time.Duration) (done, unfinished int) {
 }
 
 func TestAStreamKeepsItsWorkerBusyAndHoldsNoMoreThanThatFinishesInTime(t *testing.T) {
+	short.Skip(t)
 	const ms, s = time.Millisecond, time.Second
 	for _, c := range []struct {
 		threads     int
@@ -126,6 +128,7 @@ func TestAStreamKeepsItsWorkerBusyAndHoldsNoMoreThanThatFinishesInTime(t *testin
 }
 
 func TestAFewSlowJobsDoNotHoldUpAStream(t *testing.T) {
+	short.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		q := streamTo(t, 64, 5*time.Minute, func(job uint64) time.Duration {
 			if job%32 == 0 {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/platform/lane"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // growAlone is grow while the other lanes stand still.
@@ -136,6 +137,7 @@ func TestARollbackIsRecordedForAGroupWithoutALane(t *testing.T) {
 
 // Under the race detector, this shows what the lanes, the writer, the commit records and the checks share.
 func TestLanesOnRealThreadsWithRealFiles(t *testing.T) {
+	short.Skip(t)
 	const groups, entriesPerRound = 12, 150
 	dir := t.TempDir()
 	options := Options{

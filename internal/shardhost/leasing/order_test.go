@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 func newRankingRig(t testing.TB) *rig {
@@ -58,7 +59,7 @@ func (r *rig) freeCalls() map[uint64]shard.JobPosition {
 }
 
 func TestJobsGoByPriorityThenInTurnsThenByAgeWhateverHappensToTheQueue(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range short.Seeds(20) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		r := newRankingRig(t)
 		var seen []*api.Job
@@ -145,6 +146,7 @@ func TestAJobThatIsReprioritizedKeepsItsLeaseAndReturnsToItsNewPosition(t *testi
 }
 
 func TestSpansAreTheSetOfPositionsThatWereAddedAndNotCut(t *testing.T) {
+	short.Skip(t)
 	dice := rand.New(rand.NewPCG(1, 0))
 	const length = 60
 	positions := []shard.JobPosition{{Since: 9}}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // changesOf returns an export of changes. An empty value stands for a deletion.
@@ -43,6 +45,7 @@ func rowsOfFork(t *testing.T, fs vfs.FS, m *Mirror) rows {
 // Each step drops some of the last changes. Half of the time they are merged into the new ones, and otherwise they are lost.
 func TestAMirrorHasTheMergedRowsOrSaysThatItHasDiverged(t *testing.T) {
 	t.Parallel()
+	short.Skip(t)
 	keeps := func(key, _ []byte) bool { return key[len(key)-1] != '0' }
 	diverged := 0
 	for seed := range uint64(8) {

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // A retiredWord is one that the project once used in a sense of its own, where the field has a standard term.
@@ -171,6 +173,7 @@ func retiredWordsIn(t *testing.T, name string, content []byte) []string {
 }
 
 func TestRetiredWordsDoNotComeBack(t *testing.T) {
+	short.Skip(t)
 	root := os.DirFS("../../..")
 	require.NoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch extension := path.Ext(name); {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/platform/machine"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 var (
@@ -67,6 +68,7 @@ func TestSeedsWithRepairs(t *testing.T) {
 
 func TestSeedsWithRelays(t *testing.T) {
 	t.Parallel()
+	short.Skip(t)
 	runSeeds(t, drawRelayingPlan, max(1, *seedCount/8))
 }
 

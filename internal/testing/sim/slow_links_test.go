@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -58,6 +59,7 @@ func TestSeedsWithSlowLinks(t *testing.T) {
 
 func TestSeedsWithSlowRelays(t *testing.T) {
 	t.Parallel()
+	short.Skip(t)
 	runSeeds(t, func(seed uint64) plan { return withSlowLinks(drawRelayingPlan(seed)) }, max(1, *seedCount/50))
 }
 

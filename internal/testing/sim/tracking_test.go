@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -50,6 +51,7 @@ func (w *world) keepDocument(instance uint64) {
 // These are the runs of TestSeeds and TestSeedsWithMoves, with one more story.
 func TestSeedsWithDocumentsAndWatchers(t *testing.T) {
 	t.Parallel()
+	short.Skip(t)
 	eachSeed(t, "storm", func(t *testing.T, seed uint64) {
 		for _, p := range []plan{drawPlan(seed), drawMovingPlan(seed)} {
 			var documents, events int

@@ -88,6 +88,7 @@ func TestAClusterIsFoundedForTheSpeedsOfItsMachines(t *testing.T) {
 
 func TestSeedsWithWeighing(t *testing.T) {
 	t.Parallel()
+	short.Skip(t)
 	runSeeds(t, drawWeighingPlan, max(1, *seedCount/50))
 }
 

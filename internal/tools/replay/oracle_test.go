@@ -15,6 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 var constants = regexp.MustCompile(`=(true|false|a = 1|b != 1|1|\[1, 2\])(?m:$|;)`)
@@ -60,7 +61,7 @@ func (e *engine) observe(key rest.Key) observation {
 
 // A second engine runs the candidate for real, and gets the same requests for as long as it waits for the same things.
 func TestVerdictsAgreeWithAnEngineThatRunsTheCandidate(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range short.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 1))

@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 var seeds = flag.Uint64("seeds", 30, "how many random models to record and replay")
@@ -48,7 +49,7 @@ func (e *engine) disturb(r *rand.Rand, key rest.Key) {
 }
 
 func TestRandomInstancesAreTheSameUnderTheirOwnModels(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range short.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			files := []*api.Resource{

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 const parcel = `
@@ -44,6 +45,7 @@ func examplesOf(g *Group) (ids []string) {
 }
 
 func TestAChangedThresholdFindsExactlyTheInstancesThatACalculationNames(t *testing.T) {
+	short.Skip(t)
 	e := newEngine(t, model("parcel", parcel), model("customs", customs), decision(lanes(800)))
 	r := rand.New(rand.NewPCG(1, 0))
 	values := map[string]int{}

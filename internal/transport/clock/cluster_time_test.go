@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 // Seven nodes in a ring, of which three are the catalog's. Raw clocks run at the limits of maxDrift, and the ordinary ones beyond. Wall clocks step,
 // links slow down and are cut, and the keeper changes or is missing.
 func TestTheIntervalsOfAllNodesAlwaysMeet(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range short.Seeds(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		r := rigOf(7, 100*time.Microsecond)
 		nodes := r.nodes[1:]

@@ -18,6 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -263,7 +264,7 @@ func newFleet(t *testing.T, seed uint64, loss float64, longest time.Duration) *f
 }
 
 func TestNoRefusedWriteTakesEffectWhateverTheNetworkDoes(t *testing.T) {
-	for seed := range *fleetSeeds {
+	for seed := range short.Seeds(*fleetSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t, seed, float64(seed%3)*0.2, time.Second<<(seed%4))
