@@ -43,6 +43,9 @@ func issueTokens() {
 // clusterRoutes are those that -tenant leaves alone.
 var clusterRoutes = regexp.MustCompile(`^/(readyz|metrics|v2/tenants|api/v1/(cluster|shards|nodes|backups))`)
 
+// openRoutes are those that security.md opens to callers without a token.
+var openRoutes = regexp.MustCompile(`^/(healthz$|readyz$|cluster/v2/status$|api/v1/document-links/|sign-in)`)
+
 func (c *cluster) createTenant() {
 	body := fmt.Sprintf(`{"tenantId": %q, "name": %[1]q}`, *tenant)
 	if status, reply, _ := c.call(0, "POST", "/v2/tenants", "", body, callTimeout); status/100 != 2 {
@@ -76,7 +79,7 @@ func (m *nemesis) tryRoles() {
 				continue
 			}
 			needed := slices.Index(roles, str(dig(text(operation), "security", 0, "token", 0)))
-			if path == "/healthz" || path == "/readyz" || strings.HasPrefix(path, "/sign-in") {
+			if openRoutes.MatchString(path) {
 				needed = 0
 			} else if needed < 0 { // the document names no role, and security.md opens no other route to callers without a token
 				needed = 1
