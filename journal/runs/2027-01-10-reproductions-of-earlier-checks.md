@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-They had not run since [the first landing](2027-01-10-first-landing-of-version-4.md). They showed no new loss, double or wrong answer, and one regression: [parsing had become quadratic](../bugs/2027-01-10-job-priority-parsed-for-each-job.md). That is mended.
+They had not run since [the first landing](2027-01-10-first-landing-of-version-4.md). We traced none of their failures to a new loss, double or wrong answer. They showed one regression: [parsing had become quadratic](../bugs/2027-01-10-job-priority-parsed-for-each-job.md). That is mended.
 
 Two or three cases shared each set of four cores, and other tests ran beside them. The load average on 32 cores was 50 to 95 in the first run and up to 200 in the second, so no time below is a measurement of the product.
 
@@ -23,7 +23,7 @@ reboot-beside-dead (in two lists), lost-disk-beside-reboot, fence-blocks-majorit
 
 ## Cases that assume old behaviour or old names
 
-A changed copy of each holds on both builds, or on builds between them. The first six copies also ran on b0a95436, of cluster version 2, where each shows its bug. The last five were not seen to fail.
+A changed copy of each holds on fc7ada2d. The first six copies also ran on b0a95436, of cluster version 2, where each shows its bug. The last five were not seen to fail.
 
 | Bug | Why the original does not hold | What the copy changes |
 |---|---|---|
