@@ -81,6 +81,10 @@ All four showed on real nodes, and each has a test in `admission_test.go`.
 | One node on an older disk stopped all uploads after a restart of all, since the store lacked the sentinel that its disk named. | Sentinels are numbered, and a later one will do. The file has a checksum. An admission removes the node's other sentinels, so crashes leave none. |
 | The writer of a document that the copy lacked was admitted by the others, and the 503 turned into 409. | Now that an older disk can be told from an older store, no vote admits a node without its sentinel. |
 
+That last fix let a moment without the store shut a node out for good. A sentinel that was written just after an unmount went below the mount point, and the node saved its name.
+It then took the true store for an older copy, and after a restart of all, every node refused uploads. A node now saves a sentinel only if the mount is still the same.
+On real nodes under uploads, the 37th and the 41st absence of 0.2 s had that effect. With the fix, none of 353 did.
+
 ### What no vote can know
 
 - Most nodes may restart on an older copy while every node that has written since is down. They then take it for the store, which the inode number would have refused for a plain copy.

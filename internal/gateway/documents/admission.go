@@ -97,13 +97,11 @@ func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, change func()
 		return err
 	}
 	err = s.changes.do(ctx, func(ctx context.Context) error {
-		switch a, _, err := s.admitted(ctx); {
-		case err != nil:
-			return err
-		case a == nil:
-			return errStoreChanged
+		a, _, err := s.admitted(ctx)
+		if err != nil || a == nil {
+			return cmp.Or(err, errStoreChanged)
 		}
-		return s.leaveSentinel(ctx, false)
+		return s.leaveSentinel(ctx, a.mount, false)
 	})
 	if err == nil && s.admission.Load() != before {
 		err = errStoreChanged
@@ -164,7 +162,7 @@ func (s *Service) admit(ctx context.Context, needsAll bool) error {
 		if err := s.proveShared(ctx, m, needsAll); err != nil {
 			return err
 		}
-		if err := s.leaveSentinel(ctx, true); err != nil {
+		if err := s.leaveSentinel(ctx, mount, true); err != nil {
 			return err
 		}
 		s.admission.Store(&admission{mount})

@@ -198,6 +198,38 @@ func TestOneNodesCopyIsNotTakenWhileTheStoreIsUnmounted(t *testing.T) {
 	requireUploads(t, api.Code_OK, c.restart(t, dir, onCopy)[0], nodes[1], nodes[2])
 }
 
+// A watchedStore calls a function before it takes a sentinel.
+type watchedStore struct {
+	Store
+	beforeSentinel func()
+}
+
+func (w watchedStore) Put(ctx context.Context, object string, content *io.SectionReader) error {
+	if strings.HasPrefix(object, sentinelPrefix) {
+		w.beforeSentinel()
+	}
+	return w.Store.Put(ctx, object, content)
+}
+
+func TestANodeIsAdmittedAgainAfterItsSentinelHasMissedAnUnmountedStore(t *testing.T) {
+	for _, duringAdmission := range []bool{false, true} {
+		c, dir, nodes := threeNodes(t)
+		if duringAdmission {
+			nodes[0] = c.restart(t, dir, nodes[0])[0]
+		}
+		away := filepath.Join(t.TempDir(), "away")
+		store := nodes[0].Store
+		nodes[0].Store = watchedStore{store, sync.OnceFunc(func() {
+			require.NoError(t, errors.Join(os.Rename(dir, away), os.Mkdir(dir, 0o700)))
+		})}
+		requireUploads(t, api.Code_UNAVAILABLE, nodes[0])
+		require.NoError(t, errors.Join(os.RemoveAll(dir), os.Rename(away, dir)))
+		nodes[0].Store = store
+		requireUploads(t, api.Code_OK, nodes...)
+		requireUploads(t, api.Code_OK, c.restart(t, dir, nodes...)...)
+	}
+}
+
 // A fullStore creates objects, but has no room for their bytes for as long as it has one.
 type fullStore struct {
 	Store

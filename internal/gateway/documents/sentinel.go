@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,7 +122,7 @@ func (s *Service) lostSentinel() error {
 }
 
 // leaveSentinel replaces the node's sentinel. For an admission it also replaces those that a crash or a newer disk has left.
-func (s *Service) leaveSentinel(ctx context.Context, forAdmission bool) error {
+func (s *Service) leaveSentinel(ctx context.Context, mount uint64, forAdmission bool) error {
 	s.sentinels.replacing.Lock()
 	defer s.sentinels.replacing.Unlock()
 	saved, err := loadSentinel(s.SentinelFile)
@@ -144,6 +145,10 @@ func (s *Service) leaveSentinel(ctx context.Context, forAdmission bool) error {
 	}
 	if err := s.putText(ctx, next.String(), ""); err != nil {
 		return err
+	}
+	// If it has gone to another folder, the saved name would make the true store look like an older copy.
+	if now, err := s.Store.Mount(ctx); err != nil || now != mount {
+		return errors.Join(cmp.Or(err, errStoreChanged), s.Store.Remove(ctx, next.String()))
 	}
 	if err := saveSentinel(s.SentinelFile, next, saved == nil); err != nil {
 		return err
