@@ -85,7 +85,7 @@ That last fix let a moment without the store shut a node out for good. A sentine
 It then took the true store for an older copy, and after a restart of all, every node refused uploads. A node now saves a sentinel only if the mount is still the same.
 On real nodes under uploads, the 37th and the 41st absence of 0.2 s had that effect. With the fix, none of 353 did.
 
-### What no vote can know
+### What the votes cannot know
 
 - Most nodes may restart on an older copy while every node that has written since is down. They then take it for the store, which the inode number would have refused for a plain copy.
   The later documents get 503 through them, and the returning node refuses uploads, until an operator settles on one store. This is [a limit of the fault model](bugs/2027-01-10-older-store-outlives-writer.md).
