@@ -14,7 +14,8 @@ import (
 const firstRolloutPause, maxRolloutPause = 25 * time.Millisecond, 400 * time.Millisecond
 
 // A rolloutWait holds back the reply to a deployment or a deletion until the shards concerned have
-// logged its message and signal start events; shard/starts/events.go explains why.
+// logged its message and signal start events, and the end of the timer start events that it deletes;
+// shard/starts/events.go explains why.
 //
 // A shard that does not answer cannot be left out. It may be alive beyond a partition, where it
 // must go on taking messages, because it cannot tell that from a catalog that is down.

@@ -126,6 +126,7 @@ type (
 	scheduleReads interface {
 		NextOrder(orders []*record.Schedule) (next *record.Schedule, isEarly bool)
 		EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule)
+		IsScheduled(d *api.Definition) bool
 		NextTimerStarts() (due []int64)
 	}
 	startEventReads interface {

@@ -207,6 +207,8 @@ func (r *rig) Schedules(_ keys.Range, known uint64) (schedules []*record.Schedul
 
 func (*rig) StartEvents(keys.Range, uint64, uint64) (*record.StartEvents, bool) { return nil, false }
 
+func (*rig) DeletedTimerStarts(keys.Range, uint64) []*api.Definition { return nil }
+
 func (r *rig) Losses() *record.Losses { return r.losses }
 
 func (r *rig) Model(definition uint64) *record.Model { return r.models[definition] }

@@ -1,6 +1,8 @@
 package shardhost
 
 import (
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -24,6 +26,10 @@ func (s *startEventSync) poll() {
 	state := s.leader.Shard
 	wanted, isWhole := s.leader.Node.StartEvents(state.Slots, state.StartEventsVersion(), state.StartEventsNewerThan())
 	if wanted == nil {
+		return
+	}
+	// The update confirms all deletions up to its version, so it must follow the end of their schedules in the log.
+	if slices.ContainsFunc(s.leader.Node.DeletedTimerStarts(state.Slots, state.StartEventsVersion()), s.leader.scheduler.MayStart) {
 		return
 	}
 	updates := state.StartEventUpdates(wanted.Events, isWhole)

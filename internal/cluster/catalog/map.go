@@ -150,7 +150,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 			next.LastBackupStamp = next.stamp(version)
 		}
 		// A shard may have logged a part of a change with catchers, and would then ignore any earlier version.
-		if len(c.Catchers) > 0 || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
+		if len(c.Catchers) > 0 || next.rolloutOfChange(c.Sources, c.Deleted) != nil {
 			next.startEventsVersion = next.stamp(version)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -39,6 +40,20 @@ func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 		}
 	}
 	return schedules
+}
+
+// DeletedTimerStarts returns the definitions with timer start events in some slots that may have been deleted since a stamp.
+func (m *Map) DeletedTimerStarts(slots keys.Range, since uint64) (deleted []*api.Definition) {
+	changes := m.Changes
+	if !m.IsOfEarlierEra(since) {
+		changes = changes[min(versionOf(since), m.Version()):]
+	}
+	for _, c := range changes {
+		if d := m.Definition(c.Deleted); d != nil && d.HasTimerStarts && slots.Contains(keys.SlotOf(m.Salt, d.Definition.GetProcessId())) {
+			deleted = append(deleted, d.Definition)
+		}
+	}
+	return deleted
 }
 
 // A term begins when a definition becomes the latest of its process: by its own deployment, or by the deletion of the

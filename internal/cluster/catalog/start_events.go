@@ -13,8 +13,8 @@ import (
 // This file is the catalog's side of message and signal start events. The shards that need a
 // deployment's start events must log them before it is acknowledged. That is called a rollout.
 
-// StartEventsVersion returns the stamp of the last change that may have altered what some
-// message or signal starts, or the settings of processes or of the cluster. It is zero if there was none.
+// StartEventsVersion returns the stamp of the last change that may have altered what some message or signal starts,
+// or the settings of processes or of the cluster, or that deleted a timer start event. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 
 // StartEvents returns what the shard of some slots needs, if it has all the start events of a stamp. A shard has those of
@@ -73,7 +73,17 @@ func (m *Map) rolloutOf(cmd *record.CatalogCommand) *record.Rollout {
 	if cmd.Suspend != nil || cmd.Index != nil || cmd.ClusterVariable != nil || cmd.Settings != nil || m.unreachedEra != 0 && !cmd.Backup {
 		return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 	}
-	return m.rolloutFor(m.processesIn(cmd.Deploy, cmd.Delete))
+	return m.rolloutOfChange(cmd.Deploy, cmd.Delete)
+}
+
+// rolloutOfChange adds to rolloutFor the shard that fires the timer start events of a deleted definition.
+func (m *Map) rolloutOfChange(sources []*record.Source, deleted uint64) *record.Rollout {
+	rollout := m.rolloutFor(m.processesIn(sources, deleted))
+	d := m.Definition(deleted)
+	if d == nil || !d.HasTimerStarts || rollout.GetAllSlots() {
+		return rollout
+	}
+	return &record.Rollout{CatalogVersion: m.startEventsVersion, Slots: append(rollout.GetSlots(), keys.SlotOf(m.Salt, d.Definition.GetProcessId()))}
 }
 
 // rolloutFor says which shards must have m's start events before a deployment or deletion of some

@@ -218,3 +218,24 @@ func TestShardsFollowTheCatalogThroughOlderCachesSplitsLossesAndRestores(t *test
 		}
 	}
 }
+
+func TestOnlyTheDeletionOfATimerStartEventNeedsItsShard(t *testing.T) {
+	c := newCatalog(t)
+	timed := source("timed", "p")
+	timed.Processes[0].HasTimerStarts = true
+	c.deploy("timed", timed)
+	c.deploy("plain", source("plain", "p"))
+	first, second := c.Process("p", 1).Definition, c.Process("p", 2).Definition
+	require.Nil(t, c.rolloutOfChange([]*record.Source{timed}, 0))
+	require.Nil(t, c.rolloutOfChange(nil, second.Key))
+	require.Zero(t, c.StartEventsVersion())
+
+	m := c.With(&record.Change{Deleted: first.Key})
+	slot := keys.SlotOf(m.Salt, "p")
+	rollout := m.rolloutOfChange(nil, first.Key)
+	require.Equal(t, []uint32{slot}, rollout.GetSlots())
+	require.Equal(t, m.Stamp(), rollout.GetCatalogVersion())
+	require.Equal(t, []*api.Definition{first}, m.DeletedTimerStarts(keys.Range{First: slot, Last: slot}, 0))
+	require.Empty(t, m.DeletedTimerStarts(keys.Range{First: slot ^ 1, Last: slot ^ 1}, 0))
+	require.Empty(t, m.DeletedTimerStarts(keys.Range{First: slot, Last: slot}, m.Stamp()))
+}

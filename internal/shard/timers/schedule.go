@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
@@ -47,6 +48,12 @@ func (sc *Schedules) scheduleTimer(schedule *record.Schedule) rows.Key {
 func nextStart(schedule *record.Schedule) int64 { return max(schedule.Timers[0].DueAt, schedule.SetAt) }
 
 func isScheduleTimer(key uint64) bool { return key == keys.New(keys.Slot(key), 0) }
+
+// IsScheduled reports whether the shard has yet to fire some timer start event of a definition.
+func (sc *Schedules) IsScheduled(d *api.Definition) bool {
+	schedule := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(d.ProcessId))
+	return schedule.GetDefinition() == d.Key && len(schedule.GetTimers()) > 0
+}
 
 // NextOrder returns the first of a process's schedules from the catalog that this shard lacks, or nil. An occurrence
 // belongs to the version that was the latest at its due time. So it returns nil too, with isEarly, while the shard

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
@@ -35,8 +36,8 @@ type scheduleSync struct {
 	// occurrences of a replaced version.
 	orders map[string][]*record.Schedule
 	owing  []string
-	// busy says that a command is on its way.
-	busy bool
+	// proposed has the schedules of the command that is on its way, if there is one.
+	proposed []*record.Schedule
 }
 
 // SchedulesApplied is told of the schedules in each command that has some.
@@ -44,6 +45,11 @@ func (t *Scheduler) SchedulesApplied(schedules []*record.Schedule) { t.schedules
 
 // LacksSchedules reports whether the catalog has timer start events that the shard has yet to log.
 func (t *Scheduler) LacksSchedules() bool { return t.schedules.behind() }
+
+// MayStart reports whether the shard has the schedule of a definition, or may get it from a command that is on its way.
+func (t *Scheduler) MayStart(d *api.Definition) bool {
+	return t.Shard.IsScheduled(d) || slices.ContainsFunc(t.schedules.proposed, func(s *record.Schedule) bool { return s.Definition == d.Key })
+}
 
 // changes reports whether a process's timer start events are about to change.
 func (s *scheduleSync) changes(processID string) bool { return s.outdated[processID] != nil }
@@ -93,16 +99,16 @@ func (s *scheduleSync) review(processID string) {
 
 // poll proposes the next schedules, unless some are on their way.
 func (s *scheduleSync) poll() {
-	if !s.behind() || s.busy {
+	if !s.behind() || s.proposed != nil {
 		return
 	}
 	next := s.next()
 	if len(next) == 0 {
 		return
 	}
-	s.busy = true
+	s.proposed = next
 	s.leader.ProposeAs(flow.Ticket{Flow: scheduleFlow}, &record.Command{Schedules: next}, func(applied bool) {
-		s.busy = false
+		s.proposed = nil
 		if applied {
 			s.timers.alarm.Within(0)
 		}

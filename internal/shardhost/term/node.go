@@ -18,6 +18,8 @@ type Node interface {
 	// Schedules returns the node's version of the catalog. If that differs from known, it also returns the
 	// timer start events that belong to the slots.
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
+	// DeletedTimerStarts returns the definitions with timer start events in some slots that may have been deleted since a version.
+	DeletedTimerStarts(slots keys.Range, since uint64) []*api.Definition
 	// Settled reports whether the node has checked its version of the catalog against others since it started.
 	Settled() bool
 	// StartEvents returns the message and signal start events of some slots that may have changed since the version that

@@ -85,14 +85,24 @@ func TestEachVersionFiresTheOccurrencesOfItsTimeAfterAnOutage(t *testing.T) {
 			lastSent = w.moment()
 			deploy("start -> end")
 			lastAcknowledged = w.moment()
+			if !deletesThird {
+				third = nil
+			}
+			deletion := func(d *api.Definition) *api.Request {
+				return &api.Request{RequestId: fmt.Sprint("delete", d.Key), Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: d.Key}}}
+			}
 			for _, d := range third {
-				if deletesThird {
-					w.commandVia(keepers[0], &api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: d.Key}}})
-				}
+				// A deletion takes effect at once, but is acknowledged only if the shard of its timer has a majority.
+				down := slices.DeleteFunc(slices.Clone(w.shardOfBox(d.ProcessId).nodes), func(n *node) bool { return slices.Contains(keepers, n) })
+				_, reply := w.exchange(keepers[0], deletion(d))
+				w.must(len(down) < 2 && reply.GetCode() == api.Code_OK || len(down) >= 2 && reply.GetCode() == api.Code_UNKNOWN, "with %v down, a deletion got %v", down, reply)
 			}
 			w.sleep(4 * time.Second)
 			restart()
 			w.awaitReady()
+			for _, d := range third {
+				w.sendUntilAnswered(deletion(d), keepers[0])
+			}
 			w.sleep(5 * time.Second)
 			w.close()
 		})

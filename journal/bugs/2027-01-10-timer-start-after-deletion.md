@@ -1,0 +1,13 @@
+# A queued timer start followed the acknowledgement of its definition's deletion
+
+**How it showed.** Under overload, an instance started 0.8 s after the deletion had been acknowledged with all nodes reached. `a46fcb10` does it too.
+
+**Cause.** A leader that knows of a deletion proposes no more of its timer starts, but a batch that it has proposed before may still be queued. The deletion did not wait for that shard.
+
+**Fix.** The deletion of a version with a timer start event has a rollout to the shard of the process id. A leader logs the update that confirms a rollout only once the shard has no schedule of a deleted version left, and none is on its way. Proposing one after the other would not do, because they are in different flows. What a shard's commands do has not changed.
+
+**The price.** Such a deletion gets 504 while that shard is down. Every shard logs one empty update for it, as for a signal start event. On that one shard, other rollouts wait until the schedule has been replaced.
+
+**The neighbours,** from reading the code. An ordinary start, a conditional start and a call get their version on the node that sends them. One that was sent before the acknowledgement can therefore be logged after it, and one that is sent later cannot get that version. The start or the call is still unanswered then, so it counts as having come before the deletion. A timer start has no request that could overlap in this way. Waiting for those would make every deletion need every shard.
+
+**Test.** `TestATimerStartThatIsQueuedDoesNotOutlastItsDeletion` in `internal/testing/sim`, in which four of six seeds fail without the fix.
