@@ -225,7 +225,8 @@ func TestOnlyTheDeletionOfATimerStartEventNeedsItsShard(t *testing.T) {
 	timed.Processes[0].HasTimerStarts = true
 	c.deploy("timed", timed)
 	c.deploy("plain", source("plain", "p"))
-	first, second := c.Process("p", 1).Definition, c.Process("p", 2).Definition
+	first := c.Process("p", 1).Definition
+	second := c.Process("p", 2).Definition
 	require.Nil(t, c.rolloutOfChange([]*record.Source{timed}, 0))
 	require.Nil(t, c.rolloutOfChange(nil, second.Key))
 	require.Zero(t, c.StartEventsVersion())
