@@ -12,7 +12,8 @@ identified by number. The `raw` histograms have been removed from the benchmark'
 | `two-cores-N-*` | [Runs of the second release](../../2027-01-08-flat-to-400.md) on N machines of two cores. The generators were told of one core for each, so `serverCores` and the figures for a core were corrected afterwards. Those of 400 lack `nodeLoads`. |
 | `crossings-*` | [Runs with three crossings](../../2027-01-08-three-crossings.md) on machines of two cores. The designs are numbered from 0, in the order of that entry's table. |
 | `tail-*` | [The scores and nights](../../2027-01-08-the-tail-at-scale.md#the-scores) since leads avoid nodes that are held up. |
-| `busy-hosts-*` | [A repeat on 12 and 48 machines](../../2027-01-08-flatness-repeated.md) whose hosts were busy. `scripts/plot-scaling.py` draws the chart from these scores and those of `tail-*`. |
+| `busy-hosts-*` | [A repeat on 12 and 48 machines](../../2027-01-08-flatness-repeated.md) whose hosts were busy. `scripts/plot-scaling.py` draws a chart from these scores and those of `tail-*`. |
+| `version-4-*` | [Cluster version 4](../2027-01-10-version-4-on-separate-machines.md) on 12, 48 and 400 machines, one report a line in the order of the runs, without `nodeLoads`. The last six of `version-4-12-eight-cores` are of `a46fcb10`. A run that was stopped has only its first generator's figures. |
 | `triple-*` | A storm, a fan-out and a loss of power on 12 machines, with the verdicts of `verify`. |
 | `protocol-*` | Two searches on one machine, through Zeebe's calls and through the batching stream. |
 | `night-400-*`, `night-48-rehearsal.json` | [The peak night](../performance.md#the-peak-night), with the verdicts of `verify`. An address is a machine and a node on it. |
