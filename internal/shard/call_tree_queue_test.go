@@ -2,11 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/calls"
 	"github.com/millrace-io/millrace/internal/shard/calltrees"
 	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/short"
@@ -57,6 +60,35 @@ func TestAFullQueueRefusesRequestsButNotACancellation(t *testing.T) {
 	require.True(t, c.acknowledged("stop", cancel(key)))
 	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("0", "", set(key, numbered(0)))).Code)
 	c.mustLeaveNothing()
+}
+
+// A long business id and a long causal history together make a cancellation large. Here the id alone stands for both.
+func TestAFullQueueTakesALargeCancellationOfASpreadCall(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("child", "take: receiveTask; message paid k2\nstart -> take")
+	c.deploy("p", "call: callActivity; call child"+spreadCalls+"\nstart -> call")
+	root := c.must("r", "k1", start("p", "", nil))
+	deliverCalls := func(businessID string) {
+		for _, m := range c.home(root).outbox() {
+			if m.Call != nil {
+				m.Call.BusinessId = businessID
+				c.deliver(m)
+			}
+		}
+	}
+	deliverCalls("")
+	children := slices.DeleteFunc(c.allInstances(), func(key uint64) bool { return key == root || c.home(key) == c.home(root) || c.home(key) == c.shards[1] })
+	require.NotEmpty(t, children, "no child waits for another shard")
+	child := children[0]
+	for n := range calltrees.MaxQueued {
+		c.must(fmt.Sprint(n), "", set(child, numbered(n)))
+	}
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("one more", "", set(child, numbered(0)))).Code)
+	c.must("stop", "", cancel(root))
+	deliverCalls(strings.Repeat("x", calls.SmallEnvelope))
+	c.now += calltrees.PreemptionTimeout
+	c.workOff()
+	require.True(t, c.hasEvent(child, "INSTANCE_TERMINATED"))
 }
 
 func TestTimersThatEachOpenAnUnansweredWaitDoNotFallBehind(t *testing.T) {
