@@ -28,4 +28,4 @@ Two runs were repeated for faults of the scripts: one lacked `millrace-v3`, and 
 
 `OnCall` in `internal/shard/calls/spread.go` ignores it when `submit` refuses a cancellation, as that does if the envelope exceeds 1 KiB and the child's queue is full.
 A cancellation now carries the business id, so by our count one of 256 bytes with a history of 16 signals can just exceed that. The child would then run on.
-It also needs 1,024 inputs or 16 MiB queued at a child that its parent has not yet heard of. This was only read. To exempt cancellations in `submit` would end it, and changes the log's rules.
+It also needs 1,024 inputs or 16 MiB queued at a child that its parent has not yet heard of. `TestAFullQueueTakesALargeCancellationOfASpreadCall` then showed it, and `submit` now exempts cancellations.
