@@ -69,7 +69,7 @@ events near the point in their journals.
 
 ## What it costs
 
-[Performance](../docs/performance.md#backups) has the figures. In a profile of one node at 1,500 shipments a second, a point took
+[A later entry](runs/2027-01-10-figures-of-earlier-builds.md#backups) has the figures. In a profile of one node at 1,500 shipments a second, a point took
 2.1% of the CPU time on the archive loop and 0.4% in uploads. Half of that was reading the large rows back from Pebble. The lists
 themselves, and the copy of the memory at each barrier, were too small to show.
 

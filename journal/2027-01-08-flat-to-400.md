@@ -95,5 +95,5 @@ The fix of change 5 was measured after a restart. The run at 1,500 a second that
 
 ## Failovers
 
-[The manual's figures](../docs/performance.md#faults-and-overload) are from a later attempt on a quiet machine, where a sixth run of the failover was cut off without figures. A node that had been away for 11 s was slow to lead again because it was catching up, which took 23 s at 5,500 shipments a second. In the first attempt, the machine's cores waited for their host for half of the time, and the p99 was 170 to 840 ms before any fault.
+[The published figures](runs/2027-01-10-figures-of-earlier-builds.md#faults-and-overload) are from a later attempt on a quiet machine, where a sixth run of the failover was cut off without figures. A node that had been away for 11 s was slow to lead again because it was catching up, which took 23 s at 5,500 shipments a second. In the first attempt, the machine's cores waited for their host for half of the time, and the p99 was 170 to 840 ms before any fault.
 The longest start then took 0.7 to 1.0 s after a kill, and 1.0 to 1.4 s after a pause. With 6% of the shards down, starts kept 93% of their rate and the feed 83%.

@@ -68,7 +68,7 @@ order would then depose that.
 
 ## What it gains
 
-[Performance](../docs/performance.md#backups) has the two runs of `scripts/bench-standby.sh`, with `RESIDENTS` of 100,000 and 1,000,000. The standby served 0.7 and 0.8 s
+[A later entry](runs/2027-01-10-figures-of-earlier-builds.md#backups) has the two runs of `scripts/bench-standby.sh`, with `RESIDENTS` of 100,000 and 1,000,000. The standby served 0.7 and 0.8 s
 after the kill, where a restore took 3.5 and 20 s. The losses were 4.3 and 3.8 s. Other tests shared the four cores, above all during the larger restore.
 The worst lag in 30 samples was 9.1 and 5.8 s, so the aim of 10 s has little room at a point every 3 s. In the smaller run the standby loaded its shard in full five
 times in 23 s. The likely cause is that a young store's size leaves out its rows in memory, so that its chain soon counts as twice as large and begins anew.
