@@ -4,12 +4,16 @@ Date: 2027-01-10
 
 An independent check listed the promises, recorded clients under load and faults on real nodes, and judged the records. It ran at `4136ff39`, and again with new seeds at `bcd7ea53`, after the last fixes. Both programs were unchanged.
 
-Its last runs were not over when this was first written.
+**No run lost or doubled an acknowledged write, and at `bcd7ea53` none gave a wrong answer. But all three schedules of `verify` failed there, and so did two runs of `promisecheck`.**
+Most of those failures are bounds on time. The machine was never quiet, so this check neither confirms those bounds nor proves that the crowding alone broke them.
+
+It found three bugs. [A leader that hung on a long run of one character](../bugs/2027-01-10-packing-a-run-is-quadratic.md) and [a timer start after its deletion](../bugs/2027-01-10-timer-start-after-deletion.md) are mended.
+[A crash before the switch of versions](../bugs/2027-01-10-crash-before-switch.md) is open.
 
 ## The promises and their rules
 
 `P` is a rule of [`promisecheck`](../../e2e/promisecheck/README.md), `V` one of [`verify`](../../internal/tools/verify/README.md), and `O` one of a checker of our own, which is not in the repository.
-Only the chief rules are named. The [older list](promises.md) has no row for suspension without a queue, the one time, documents, watching or the flow of jobs, and still has two rows of its own for "the brief" that no local run can decide.
+Only the chief rules are named. The [older list](promises.md) is from before suspension without a queue, the one time, documents, watching and the flow of jobs.
 
 | Promise | Rules |
 |---|---|
@@ -75,7 +79,28 @@ They shared four cores with each other and with other programs, and those were 9
 
 ## The repeat, at `bcd7ea53`
 
-The upgrade with seed 920105 held, but [one node crashed](../bugs/2027-01-10-crash-before-switch.md).
+The runs shared 32 cores with each other and with the whole test suite, and the host withheld 18 to 57% of the processor time. No failed run was repeated.
+
+| Command | Verdict |
+|---|---|
+| `verify --seed 920301 --duration 5m` | **Failed** `answer-within-7s` in 2 of 87,824 cases. Two starts took 8.2 s, in a flood with a dead leader. Nine late timers were put down to slow-pair-late. All else held, with 28,352 instances. |
+| `verify --seed 920302 --schedule aimed --duration 1m` | **Failed** twice over. One timer start of 1,879 was 5.4 s late, beside a dead replica and a link of 400 ms, which fits [slow-pair-late](../bugs/2027-01-02-slow-pair-late.md). And (e). All else held, with 63,272 instances. |
+| `verify --seed 920303 --schedule floods --duration 1m` | **Failed** `live-work-goes-on` and `only-starts-shed`. Three bystanders' signals were refused in `flood-children`, because deliveries were behind. [The limits](../../docs/limits.md#signals) allow that refusal, and the rules do not. The latest timer was 1.7 s late. |
+| The first command of the table above, with `-seed 920101` | **Failed** `G3-slow` 15 times and `G4-error` 49 times, with answers after up to about 8 s and refusals on cores that were over 90% busy. No replica hung, and timers were on time. It caught 108 of 109 plants. The one for `M9-ad-hoc` changes only events at even positions, and probably changed none. |
+| The second, with power cuts, lanes and a tenant, `-seed 920102` | Held. |
+| The third, with clocks, `-seed 920103` | Held. A first try with `-duration 180s` never formed a cluster, because a port was taken. |
+| The fourth, with disks, points and pyzeebe, `-seed 920104` | Held, with 16 moves. |
+| The fifth, the upgrade, `-seed 920105` | Every rule held, but **a node crashed,** which is only a note. |
+| The seventh, with named stories, `-seed 920107` | Held. |
+| `P -seed 920108 -nodes 3 -duration 120s -hold 0.5 -faults plain -ops index -stories none -audit 3 -ballast 0 -short-window` | Held. |
+| `P -nodes 3 -ballast 0 -ops none -stories none`, with `-seed 920109 -scenario swapped -duration 15s`, and with `-seed 920110 -scenario fenced-reboots -duration 18s -strict` | Both held. |
+| The same, with `-seed 920111 -scenario runaway:3000 -rate 0 -duration 60s` | **Failed:** (f). A first try with `runaway:15000` met the same taken port. |
+| Our checker, seed 930201, 150 s, and seed 930202, 110 s with a retention of 5 s | Both held, and caught their 22 and 12 plants. They judged 1,473 searches by business id, 2,489 reads of documents, 213 watchers, 166 former tokens, 1,218 limited activations and 61 sorted searches. |
+
+The run with harsh faults and the scenario `far-pair:400` were planned too, and left out for lack of time.
+
+- **(e) In 2 of 9 waits after two bad disks, `/readyz` did not say why.** It said only that a shard had no leader and that a node was waiting to be listed. In the one case whose logs we read, the wiped nodes took 10 and 12 s to rejoin, and `verify` acts after 12 s. We did not find out why they took so long. Nothing was lost.
+- **(f) The loop stopped for good at 453,467 events,** so the cost of a step on a long journal was not checked. That is probably `RUN_TOO_LONG`, which the scenario does not resolve. The erased instance's 3.6 MiB had also not come back after 120 s. We do not know whether a larger one's would, so that part of P10 is unconfirmed.
 
 ## Other failed runs, and a changed test
 
