@@ -2,6 +2,7 @@
 
 2027-01-10. The build is `8da50803`, made with `go build -trimpath`, which uses the compiler's profile. **No answer was wrong. No full run of the main job kept the limits, so this build has no score.**
 [The figures that left the manual](2027-01-10-figures-of-earlier-builds.md) have their own page.
+The later `e1cea631` [kept the limits for two minutes at 10,800](#469c4d0e-and-e1cea631-in-turn), in three runs of three.
 
 Three virtual machines of 32 AMD EPYC cores and one disk were used in turn, with nothing else on them. *Wait* is the time for which their cores waited for the host during a whole round, in seconds.
 The rows of a round ran in two columns of 16 cores side by side, unless the text says otherwise. Each is one run of `millrace bench`. Latencies are in milliseconds, as p50/p99.
@@ -110,6 +111,27 @@ These ran earlier on such a machine, as `SHORT=35s scripts/bench-throughput.sh "
 | 3: 170 | `469c4d0e` | `score` | 12100 | missed | 61469 | 228 | 531 | 33/145 | 49/361 | 86 | 7 | 9.2 |
 | 3: 170 | `469c4d0e` | `chain-short` | 4000 | kept | 0 | 604 | 86 | 28/80 |  | 80 | 16.5 | 25 |
 
+## `469c4d0e` and `e1cea631` in turn
+
+`469c4d0e` had kept the limits and `8da50803` had not, so we asked whether the finished code, `e1cea631`, is worse. The two ran in turn on a fresh machine of the same kind, with one cluster and nothing beside it.
+Both were made with `go build -trimpath`, and each used its own generator. Each row is `TIME_LIMIT=290s scripts/bench-table.sh '0-15 shipments --rate 10800'`, a full run of two minutes.
+These are all the runs, in their order, and none came before them to warm the machine up. *Wait* covers the whole command, which took 187 to 205 s. No answer was wrong.
+
+| Run | Build | Wait, s | Limits | Refused | µs each | Worst p99 | Start | Publication | CPU % | Generator % | KB written |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `469c4d0e` | 74.94 | missed | 73,733 | 256 | 530 | 34/137 | 50/373 | 85 | 7.7 | 9 |
+| 2 | `e1cea631` | 0.17 | kept | 0 | 209 | 70 | 15.1/40 | 22/70 | 73 | 6.2 | 9.4 |
+| 3 | `469c4d0e` | 0.22 | kept | 0 | 217 | 68 | 17.6/41 | 26/68 | 76 | 6.1 | 9.3 |
+| 4 | `e1cea631` | 0.16 | kept | 0 | 207 | 58 | 14.9/35 | 22/58 | 73 | 6.3 | 9.3 |
+| 5 | `469c4d0e` | 0.28 | missed | 0 | 231 | 151 | 23/73 | 34/141 | 81 | 6.4 | 9.3 |
+| 6 | `e1cea631` | 0.20 | kept | 0 | 209 | 56 | 15.2/35 | 22/56 | 73 | 6.2 | 9.4 |
+
+- **These runs show no sign that `e1cea631` is worse.** It kept the limits in all three, at 3,600 for each core, and `469c4d0e` in one.
+- **They do not show that it is better.** Run 1 had a busy host, so it says little about its build. That leaves two runs against three, and `e1cea631` always ran second.
+- **Run 5 missed on a quiet host, and we do not know why.** So one build can keep and miss the limits at this rate with nothing beside it.
+- **They do not explain the misses of `8da50803`,** which did not run here. Its runs had a second cluster beside them, and two of them lasted ten minutes.
+- **3,600 is not a score.** No other rate was tried, and [the method](../../docs/benchmarks.md#the-score) asks for a hold of ten minutes. The only such holds here are the two misses of `8da50803`.
+
 ## The goals
 
 Rates are for each core. The goals for separate machines are in [their own entry](2027-01-10-version-4-on-separate-machines.md).
@@ -135,4 +157,4 @@ Rates are for each core. The goals for separate machines are in [their own entry
 - **We chose rates from short runs.** Those overstate what two minutes hold, as Zeebe's protocol and the large nodes show.
 - **We ran three clusters at once in rounds 7 and 8,** to fit the seasons in, and the host was busy just then. That cost the second hold of ten minutes, and probably the season at 900.
 - **A busy host does not explain every miss.** Rounds 1 and 11 had quiet hosts. We suspect the shared disk, but took no profile. Nor can these runs rule out that `8da50803` has a worse tail than `469c4d0e`, though its CPU time is about the same.
-- **Next,** run the two in turn with one cluster on the machine, and hold 9,500 for ten minutes.
+- **Next,** hold `e1cea631` for ten minutes with one cluster on the machine, at 10,800 and, if that misses, at 9,500. [Its runs of two minutes](#469c4d0e-and-e1cea631-in-turn) showed no worse tail than `469c4d0e`.
