@@ -27,7 +27,7 @@ It fixes the rules of cluster version 4, at revision 26. It ends the three losse
 | Goal | Result |
 |---|---|
 | The peak night on 400, with timers within 2.5 s | Met, at 1.7 s, in one run. |
-| One-core nodes do 3,600 | See the first of those entries. The run of ten minutes missed the limits, with a p99 of 179 ms. |
+| One-core nodes do 3,600 | Met for two minutes, in three runs of three on the finished code. An earlier build missed the limits over ten minutes, with a p99 of 179 ms. |
 | 48 machines keep 90% of the score of twelve, and 92% of the capacity | Missed, at 61% and 79%, on busy hosts. |
 | A score of 1,000 on 400 | Missed. No rate that was tried kept the p99. |
 | Twelve machines of eight cores do 2,000 | Missed, at 1,058. A shipment takes a third more CPU time there than on `a46fcb10`. |
