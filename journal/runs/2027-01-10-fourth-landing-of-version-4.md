@@ -56,5 +56,5 @@ It fixes the rules of cluster version 4, at revision 26. It ends the three losse
 - The fixes of the deletion, the cancellation and the sentinel's mount came after the last independent review. The promise check ran with them.
 - The guarantees do not say that a start or a call which overlaps a deletion may be logged after it.
 - `--fence-after` still parses, with a warning, because the release documents it and an upgrade gives both programs one command line.
-- `make test` takes over half an hour, where the goal was 12 minutes. Some scenarios of `promisecheck` are still in no target.
+- `make test` takes over half an hour, where the goal was 12 minutes. The simulation alone took 26 minutes on a busy host. At its memory limit it spent some minutes almost wholly in the kernel, with up to 1.6 million interrupts a second, while its resident memory fell. We suspect that Go was returning pages, so a lower `SetGCPercent` is the next thing to try. Some scenarios of `promisecheck` are still in no target.
 - Releases, counts by element and variable, retention for each process, business ids for message starts, reads on a standby, merging shards and parallel commits are not built.
