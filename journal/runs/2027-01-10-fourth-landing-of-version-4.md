@@ -43,6 +43,7 @@ It fixes the rules of cluster version 4, at revision 26. It ends the three losse
 | Run | Verdict |
 |---|---|
 | `go test ./internal/testing/sim` at 8da50803, and `.ci/run` at 5adb1798 | Each passed Go's limit of 40 minutes with no test failed. Other checks shared the machine, and its host withheld up to 54% of the time. The limit is now an hour. |
+| `.ci/run` at bf98ea90 | Its first stage passed, with the whole simulation. Under the race detector, two tests of `internal/connect` got 504 for a webhook with a megabyte of variables. The package took 144 s beside the others, where it had taken 56, and the two tests passed alone. We put that down to crowding on a busy host, without proof. The tests are unchanged, and the connectors' packages now run after the others. |
 | `TestACallCanGiveItsChildABusinessID` | It tested the feature that was left out, and now tests the refusal. |
 | `verify` on all three schedules, and two runs of `promisecheck` | [The promise check](2027-01-10-promise-check-of-bcd7ea53.md) judges each. None lost data or answered wrongly. They ran on crowded cores, so the bounds on time are not confirmed on this code. |
 
