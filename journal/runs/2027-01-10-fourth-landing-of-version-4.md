@@ -43,7 +43,7 @@ It fixes the rules of cluster version 4, at revision 26. It ends the three losse
 | Run | Verdict |
 |---|---|
 | `go test ./internal/testing/sim` at 8da50803, and `.ci/run` at 5adb1798 | Each passed Go's limit of 40 minutes with no test failed. Other checks shared the machine, and its host withheld up to 54% of the time. The limit is now an hour. |
-| `.ci/run` at bf98ea90 | Its first stage passed, with the whole simulation. Under the race detector, two tests of `internal/connect` got 504 for a webhook with a megabyte of variables. The package took 144 s beside the others, where it had taken 56, and the two tests passed alone. We put that down to crowding on a busy host, without proof. The tests are unchanged, and the connectors' packages now run after the others. |
+| `.ci/run` at bf98ea90 | Its first stage passed, with the whole simulation. Under the race detector, two tests of `internal/connect` got 504 for a webhook with a megabyte of variables. The package took 144 s beside the others, where it had taken 56, and the two tests passed alone. Our first guess, the other packages, was wrong: without them three such tests failed, and the package took 210 s. Its own tests ran 32 at a time, and with four at a time one that had failed after 15 s passed in 3.6. So they now run four at a time, unchanged. We do not know whether the host or a change of ours had made the package slower. |
 | `TestACallCanGiveItsChildABusinessID` | It tested the feature that was left out, and now tests the refusal. |
 | `verify` on all three schedules, and two runs of `promisecheck` | [The promise check](2027-01-10-promise-check-of-bcd7ea53.md) judges each. None lost data or answered wrongly. They ran on crowded cores, so the bounds on time are not confirmed on this code. |
 
@@ -57,5 +57,5 @@ It fixes the rules of cluster version 4, at revision 26. It ends the three losse
 - The fixes of the deletion, the cancellation and the sentinel's mount came after the last independent review. The promise check ran with them.
 - The guarantees do not say that a start or a call which overlaps a deletion may be logged after it.
 - `--fence-after` still parses, with a warning, because the release documents it and an upgrade gives both programs one command line.
-- `make test` takes over half an hour, where the goal was 12 minutes. The simulation alone took 26 minutes on a busy host. At its memory limit it spent some minutes almost wholly in the kernel, with up to 1.6 million interrupts a second, while its resident memory fell. We suspect that Go was returning pages, so a lower `SetGCPercent` is the next thing to try. Some scenarios of `promisecheck` are still in no target.
+- `make quick` took 174 s on four cores beside other tests, where the goal is 120. `make test` takes over half an hour, where the goal was 12 minutes. The simulation alone took 26 minutes on a busy host. At its memory limit it spent some minutes almost wholly in the kernel, with up to 1.6 million interrupts a second, while its resident memory fell. We suspect that Go was returning pages, so a lower `SetGCPercent` is the next thing to try. Some scenarios of `promisecheck` are still in no target.
 - Releases, counts by element and variable, retention for each process, business ids for message starts, reads on a standby, merging shards and parallel commits are not built.
