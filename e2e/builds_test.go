@@ -17,7 +17,7 @@ import (
 )
 
 // lastRelease is the commit that users upgrade from.
-const lastRelease = "a46fcb10"
+const lastRelease = "7db3989f"
 
 var errNoHistory = errors.New("the earlier builds need git's history")
 

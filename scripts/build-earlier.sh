@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds millrace-v1 to millrace-v3 into a folder. Those are the binaries of the earlier cluster versions, which a
+# Builds millrace-v1 to millrace-v4 into a folder. Those are the binaries of the earlier cluster versions, which a
 # node runs until its data has been handed over; see docs/upgrades.md. Their sources are in git's history: each is
 # its release, with fixes to the hand-over alone.
 #
@@ -10,7 +10,8 @@ set -eu
 if [ $# = 1 ]; then
 	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
 	"$0" "$1" b0a95436679d3d79de99ab0c674f49a7120e9fc0 millrace-v2
-	exec "$0" "$1" b0d596c6524c0e5611ddafccb9ede1e969e83f35 millrace-v3
+	"$0" "$1" b0d596c6524c0e5611ddafccb9ede1e969e83f35 millrace-v3
+	exec "$0" "$1" 7db3989fbae9204ea48fd599304577333258d2b7 millrace-v4
 fi
 commit=$2
 name=$3
