@@ -8,7 +8,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/instances"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // Up to cluster version 3, a migration could change the message or the key under which an instance gets a connector's inputs. Each
@@ -18,9 +17,6 @@ import (
 //
 // A wait that has kept another route than its element's first takes what it is owed there, like any wait before a later input.
 // Then process/run_upgrade.go replaces it. Its successor is owed what has been stored for it since the migration, unless the instance has had that.
-
-// wasReplaced is in the rows of the alternatives of a message that the instance has taken, which may be older and not name that.
-const wasReplaced = "\x02"
 
 // RerouteInTurn has an instance replace its stranded waits, if it may have any.
 func (mw *Waits) RerouteInTurn(i *instances.Instance) {
@@ -68,19 +64,18 @@ func (mw *Waits) receiverInFormerProcess(w *messageWait, a api.Audience) *api.Re
 	if a.Record == 0 || a.Names(w.ProcessID()) {
 		return nil
 	}
-	noted := mw.Rows.Get(alternativeKey(w.inst.Key, a.Record))
-	if len(noted) <= len(wasTaken) {
+	former := mw.noteOn(w, a.Record).declinedIn
+	if former == 0 {
 		return nil
 	}
-	return a.Wait(mw.Instances.Models.Definition(rows.Number(noted)).ProcessId)
+	return a.Wait(mw.Instances.Models.Definition(former).ProcessId)
 }
 
 // hasTakenAlternative reports whether an instance has had a message's input by another. r may be nil.
 func (mw *Waits) hasTakenAlternative(w *messageWait, a api.Audience, r *api.Receiver) bool {
-	is := func(mark uint64, noted string) bool {
-		return mark != 0 && string(mw.Rows.Get(alternativeKey(w.inst.Key, mark))) == noted
-	}
-	return is(a.Taking, wasReplaced) || is(a.Record, wasReplaced) || slices.ContainsFunc(r.GetAlternatives(), func(mark uint64) bool { return is(mark, wasTaken) })
+	isReplaced := func(mark uint64) bool { return mark != 0 && mw.noteOn(w, mark).isReplaced }
+	isTaken := func(mark uint64) bool { return mark != 0 && mw.noteOn(w, mark).isTaken }
+	return isReplaced(a.Taking) || isReplaced(a.Record) || slices.ContainsFunc(r.GetAlternatives(), isTaken)
 }
 
 // noteAlternatives keeps an instance that takes a message from taking its input again. r may be nil.

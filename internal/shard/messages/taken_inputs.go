@@ -7,7 +7,6 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // The problem: a call or a record has one message for each name and key among the versions of a process. An instance can meet
@@ -21,10 +20,9 @@ import (
 // noteInput keeps what hasTakenInput needs. r may be nil.
 func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 	if a.Input != 0 {
-		key := alternativeKey(w.inst.Key, a.Input)
-		taken := cmp.Or(rows.Load[record.TakenInput](mw.Rows, key), &record.TakenInput{Definition: w.inst.DefinitionKey})
+		taken := cmp.Or(mw.noteOn(w, a.Input).input, &record.TakenInput{Definition: w.inst.DefinitionKey})
 		narrowed, _ := mw.takenWith(taken, w, w.Element(), a, r)
-		mw.Rows.Put(key, mw.Encode(narrowed))
+		mw.Rows.Put(alternativeKey(w.inst.Key, a.Input), mw.Encode(narrowed))
 	}
 	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
 		mw.Rows.Put(alternativeKey(w.inst.Key, api.MarkOfConnector(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
@@ -36,12 +34,12 @@ func (mw *Waits) hasTakenInput(w *messageWait, e *bpmn.Element, a api.Audience, 
 	if a.Input == 0 {
 		return false
 	}
-	if taken := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, a.Input)); taken != nil {
+	if taken := mw.noteOn(w, a.Input).input; taken != nil {
 		_, isOwed := mw.takenWith(taken, w, e, a, r)
 		return !isOwed
 	}
 	return slices.ContainsFunc(a.SameId, func(mark uint64) bool {
-		first := rows.Load[record.TakenInput](mw.Rows, alternativeKey(w.inst.Key, mark))
+		first := mw.noteOn(w, mark).input
 		if first == nil {
 			return false
 		}

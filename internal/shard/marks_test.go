@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A sender chooses its marks, so a record's may equal an input's.
+func TestMarksThatCollideStopNoShard(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		mark := func() uint64 { return random.Uint64N(4) }
+		c := newCluster(t)
+		digests := c.deployConnected("take: receiveTask; message item k2; with first\nstart -> take -> take", "first")
+		key := c.must("start", "k1", start("p", "", nil))
+		for n := range 12 {
+			to := &api.Receiver{ProcessId: "p", ElementId: "take", Connector: digests["take"], Alternatives: []uint64{mark()}[:random.IntN(2)]}
+			if random.IntN(3) == 0 {
+				to.ProcessId = "other"
+			}
+			req := copyFor(to)
+			p := req.GetPublish()
+			p.Record, p.Input, p.Taking, p.SameId = mark(), mark(), mark(), []uint64{mark()}
+			c.must(fmt.Sprint(n), "", req)
+			c.settle()
+		}
+		taken := len(c.messagesTakenBy(key))
+		c.must("last", "", copyFor(&api.Receiver{ProcessId: "p", ElementId: "take", Connector: digests["take"]}))
+		c.settle()
+		require.Len(t, c.messagesTakenBy(key), taken+1, "seed %d", seed)
+	}
+}
