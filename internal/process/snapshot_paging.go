@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,8 +57,9 @@ type paging struct {
 	// complete says that readAllPages has run. Nothing leaves memory afterwards.
 	complete                  bool
 	absentTokens, absentWaits int
-	// absentBytes is only an estimate, for Size.
-	absentBytes int
+	// arrivedBytes counts the rows that have been read and the events that have been folded since Open. It bounds the data
+	// in memory, whatever has been dropped unread. It is math.MaxInt/2 or more if the instance has never left memory.
+	arrivedBytes int
 	// savedFacts counts the facts in the rows of all pages, and absentFacts those in the rows not yet read.
 	savedFacts, absentFacts map[Fact]int
 
@@ -117,12 +119,12 @@ func (b *blob) load() []byte {
 	if len(value) != b.size {
 		panic(fmt.Sprintf("process: the blob %v has %d bytes instead of %d", b.key, len(value), b.size))
 	}
-	b.paging.absentBytes -= b.size
+	b.paging.arrivedBytes += b.size
 	return value
 }
 
 func newPaging(rows PageStore) *paging {
-	return &paging{rows: rows, pages: map[uint64]*page{}, openFrom: map[uint64]uint64{}, savedFacts: map[Fact]int{}, absentFacts: map[Fact]int{}}
+	return &paging{rows: rows, arrivedBytes: math.MaxInt / 2, pages: map[uint64]*page{}, openFrom: map[uint64]uint64{}, savedFacts: map[Fact]int{}, absentFacts: map[Fact]int{}}
 }
 
 // Open undoes Save, given the model that the instance had then.
@@ -148,7 +150,7 @@ func Open(key uint64, model *bpmn.Process, core []byte, rows PageStore) (*Instan
 	if r.failed || counters.failed {
 		return nil, fmt.Errorf("saved state of instance %d: %w", key, errCorrupt)
 	}
-	p.absentBytes += inst.root.variables.bound + inst.localBytes + inst.incidentBytes - len(core)
+	p.arrivedBytes = len(core)
 	p.pages[0] = inst.describePage(appendPageTokens(nil, &inst.root), 0)
 	if !hasAllFacts && p.savedTokens > 0 && slices.ContainsFunc(model.Elements, p.mayLackFactsOf) {
 		inst.recountFacts()
@@ -361,7 +363,7 @@ func (inst *Instance) decodePage(headID uint64, row []byte) ([]*token, []*Wait) 
 	countFacts(p.absentFacts, described.facts, -1)
 	p.absentTokens -= len(tokens)
 	p.absentWaits -= len(p.scratch.waits)
-	p.absentBytes -= len(row)
+	p.arrivedBytes += len(row)
 	return tokens, p.scratch.waits
 }
 

@@ -329,7 +329,7 @@ func (l *loop) loadResults() {
 		return
 	}
 	l.resultsAbsent = false
-	saved.paging.absentBytes -= l.resultBytes
+	saved.paging.arrivedBytes += l.resultBytes
 	saved.paging.rows.Scan(PageKey{resultRow, saved.bodyID, 0}, func(item uint64, value []byte) bool {
 		l.setResult(int(item), value)
 		return true

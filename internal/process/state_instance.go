@@ -187,25 +187,27 @@ func (inst *Instance) init(key uint64, model *bpmn.Process) {
 	inst.arrivals = inst.first.arrivals[:0]
 }
 
-// Size estimates the instance's memory in bytes. Equal states can differ in it,
+// Size estimates the instance's memory in bytes, and is positive. Equal states can differ in it,
 // so replicas must not decide anything by it.
-func (inst *Instance) Size() int {
-	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
-	const pageSize = 250
-	data := inst.root.variables.bound + inst.localBytes + inst.incidentBytes + inst.backlog.bytes
-	if p := inst.paging; p != nil {
-		data = max(0, data-max(0, p.absentBytes)) + len(p.pages)*pageSize
-	}
-	return instanceSize + data + max(len(inst.tokens), cap(inst.arena.tokens))*tokenSize + max(len(inst.waits), cap(inst.arena.waits))*waitSize + len(inst.arrivals)*arrivalSize
-}
+func (inst *Instance) Size() int { return inst.sizeWith(inst.root.variables.bound) }
 
 // Memory is Size with packed variables at the size that they have.
 func (inst *Instance) Memory() int {
-	size := inst.Size()
+	rootBytes := inst.root.variables.bound
 	for _, layer := range inst.root.variables.layers {
-		size -= layer.Saved()
+		rootBytes -= layer.Saved()
 	}
-	return size
+	return inst.sizeWith(rootBytes)
+}
+
+func (inst *Instance) sizeWith(rootBytes int) int {
+	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
+	const pageSize = 250
+	data := rootBytes + inst.localBytes + inst.incidentBytes + inst.backlog.bytes
+	if p := inst.paging; p != nil {
+		data = min(data, p.arrivedBytes) + len(p.pages)*pageSize
+	}
+	return instanceSize + data + max(len(inst.tokens), cap(inst.arena.tokens))*tokenSize + max(len(inst.waits), cap(inst.arena.waits))*waitSize + len(inst.arrivals)*arrivalSize
 }
 
 // elementWeight is what each token, wait and arrival adds to the weight.

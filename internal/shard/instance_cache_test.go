@@ -2,11 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // Answers leave the shard's goroutine, while the memory of the instance that they
@@ -56,4 +59,28 @@ func TestThatALargeInstanceWithAJobStaysDecodedChangesNoRowAndNoCost(t *testing.
 	coldDigest, err := cold.store.Digest()()
 	require.NoError(t, err)
 	require.Equal(t, warmDigest, coldDigest)
+}
+
+// The load from the snapshot leaves the template unread, and the task's end drops it.
+func TestAnInstanceWeighsWhatItHoldsAfterDroppingAVariableUnread(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var template strings.Builder
+	for template.Len() < 40_000 {
+		fmt.Fprintf(&template, "%x", random.Uint64())
+	}
+	const row = "<tr><td>container</td><td>Oslo</td></tr>"
+	for page, leastBytes := range map[string]int{strings.Repeat(row, 1000): 1, template.String(): template.Len()} {
+		c := newDayLongCluster(t)
+		c.deploy("p", fmt.Sprintf("render: serviceTask; job render; input template %s\nsend: serviceTask; job send\nstart -> render -> send -> end", &template))
+		key := c.must("r", "k1", start("p", "", nil))
+		job := c.describe(key).Waits[0].Key
+		c.home(key).Reload()
+		c.must("rendered", "", complete(job, fmt.Appendf(nil, `{"page":%q}`, page)))
+		c.home(key).Visit(key, func(kept Kept) {
+			require.True(t, kept.HasSnapshot())
+			require.GreaterOrEqual(t, kept.Memory(), leastBytes)
+		})
+		c.must("sent", "", complete(c.describe(key).Waits[0].Key, nil))
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	}
 }

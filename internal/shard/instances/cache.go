@@ -1,7 +1,6 @@
 package instances
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -54,9 +53,6 @@ func (c *instanceCache) get(key uint64) *Instance {
 func (c *instanceCache) take(key uint64) *Instance {
 	if i := c.young[key]; i != nil {
 		c.bytes -= i.weight
-		if c.bytes < 0 {
-			panic(fmt.Sprintf("shard: the instance cache counts %d bytes after removing instance %d of %d bytes", c.bytes, key, i.weight))
-		}
 		delete(c.young, key)
 		return i
 	}
