@@ -177,7 +177,7 @@ func (r *Runner) meetCondition(w *Wait, cause TokenContext) {
 }
 
 func (r *Runner) holds(w *Wait) bool {
-	r.scope.reset(w.token)
+	r.resetScope(w.token)
 	r.draws = w.firstDraw()
 	value, f := r.evaluate(w.element.Trigger.Condition.Expression)
 	if f != nil {
@@ -304,7 +304,7 @@ func (r *Runner) judgeWrite(scope *token, by TokenContext, former []Variable, bu
 			return false
 		}
 		expression := e.Trigger.Condition.Expression
-		r.scope.reset(scope)
+		r.resetScope(scope)
 		now, _ := r.evaluate(expression)
 		r.scope.transient = before
 		then, _ := r.evaluate(expression)

@@ -188,7 +188,7 @@ func (inst *Instance) Reevaluate(record *Record, decision *dmn.Decision, journal
 
 // evaluateDecision must come first in its step, so that Reevaluate finds the same seed.
 func (r *Runner) evaluateDecision(t *token, decision *dmn.Decision) dmn.Outcome {
-	r.scope.reset(t.asEntered())
+	r.resetScope(t.asEntered())
 	if w := t.waitFor(DecisionWait); w != nil && !r.inst.hasTurn(w) {
 		r.scope.read = map[string]bool{}
 	}

@@ -9,7 +9,7 @@ import (
 // chooseFlow returns the position, from 1, of the flow that an exclusive gateway
 // takes, or zero if it has none.
 func (r *Runner) chooseFlow(t *token) (uint64, *failure) {
-	r.scope.reset(t)
+	r.resetScope(t)
 	var fallback uint64
 	for i, flow := range t.element.Outgoing {
 		// Only the default flow or a gateway's only flow lacks a condition.
@@ -34,7 +34,7 @@ func noFlow() *failure {
 // chooseFlows returns the positions of the flows that an inclusive gateway takes, a
 // byte for each. It returns none if the gateway has none.
 func (r *Runner) chooseFlows(t *token) (string, *failure) {
-	r.scope.reset(t)
+	r.resetScope(t)
 	var chosen, fallback []byte
 	for i, flow := range t.element.Outgoing {
 		if flow.Condition == nil {

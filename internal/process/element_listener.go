@@ -110,7 +110,7 @@ func (r *Runner) runListener(t *token, at stage, listener *bpmn.Job) *failure {
 
 // runEndListener is runListener for an element that has its result. The listener sees the element's outputs.
 func (r *Runner) runEndListener(t *token, at stage, listener *bpmn.Job, opened []*bpmn.Element) *failure {
-	r.scope.reset(t)
+	r.resetScope(t)
 	writes, f := r.resultWrites(t)
 	if f == nil {
 		f = r.stageResult(t, writes, opened)
@@ -122,7 +122,7 @@ func (r *Runner) runEndListener(t *token, at stage, listener *bpmn.Job, opened [
 		if t.pendingResult != nil && t.listeners.stage != endingProcess {
 			r.staged = append(r.staged, event{kind: variablesSet, element: t.element, subject: t.id, destination: toPendingResult})
 		}
-		r.scope.reset(t.parent)
+		r.resetScope(t.parent)
 		for _, w := range writes {
 			if w.scope == t.parent {
 				r.scope.mapped.set(w.doc)

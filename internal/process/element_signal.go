@@ -122,7 +122,7 @@ func (r *Runner) mustWaitToThrow(a arrival) bool {
 		return false
 	}
 	defer r.excludeWork(r.Work())
-	r.scope.reset(a.scope)
+	r.resetScope(a.scope)
 	name, f := r.evaluateName("signal name", a.flow.Target.Trigger.Name)
 	return f == nil && r.host.MustThrottle(r.inst, name)
 }

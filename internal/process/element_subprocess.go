@@ -63,7 +63,7 @@ func (r *Runner) enterByStartEvent(start *token) (entered bool, _ *failure) {
 	if scope.element.Kind == bpmn.SubProcess || len(scope.element.Inputs) == 0 && scope.element.Listeners == nil {
 		return true, nil
 	}
-	r.scope.reset(scope)
+	r.resetScope(scope)
 	r.staged = r.staged[:0]
 	if start.listeners.stage != startingScope {
 		if f := r.stageInputs(scope); f != nil {
@@ -216,7 +216,7 @@ func (r *Runner) leaveAdHocChild(t *token, writes []write) (f *failure) {
 	subprocess := t.parent
 	model := subprocess.element.AdHoc
 	if len(writes) == 0 {
-		r.scope.reset(t)
+		r.resetScope(t)
 	}
 	if t.element.Kind == bpmn.AdHocPath && model.Result != nil {
 		writes, f = r.collectPathResult(subprocess)

@@ -432,7 +432,7 @@ func (r *Runner) taskWithForm(t *token, id string, formKey uint64) (string, *fai
 	if formKey == 0 {
 		return "", fail(formNotFound, "no such version of form %q is deployed: deploy it, then resolve this", id)
 	}
-	r.scope.reset(t.asEntered())
+	r.resetScope(t.asEntered())
 	encoded, f := r.evaluateTask(t.element.UserTask)
 	task := decodeTask(encoded)
 	task.FormId = id
@@ -516,7 +516,7 @@ func (r *Runner) continueTaskChange(t *token) {
 		r.makeTaskChange(t)
 		return
 	}
-	r.scope.reset(t)
+	r.resetScope(t)
 	r.scope.transient.set(t.pendingResult)
 	r.staged = r.staged[:0]
 	if f := r.runListener(t, at, listener); f != nil {

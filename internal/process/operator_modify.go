@@ -179,7 +179,7 @@ func (dryRunHost) Unserved(*Instance) []Unserved { return nil }
 
 // subscribe opens the waits of a token that is not entered in the usual way.
 func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
-	r.scope.reset(t)
+	r.resetScope(t)
 	r.staged = r.staged[:0]
 	if f := r.stageWaits(t, catches); f != nil {
 		return refuse(api.Code_INVALID_ARGUMENT, "%q cannot wait for its events: %s", t.element.ID, f.message)
@@ -529,7 +529,7 @@ func (r *Runner) listenAgain(scope *token, unopened bool, happened *bpmn.Element
 
 func (r *Runner) pastDate(scope *token, trigger *bpmn.Trigger) (dueAt int64, isPast bool) {
 	var timer event
-	r.scope.reset(scope)
+	r.resetScope(scope)
 	isPast = trigger.Kind == bpmn.Date && r.awaitTime(&timer, trigger) == nil && timer.dueAt <= r.now
 	return timer.dueAt, isPast
 }

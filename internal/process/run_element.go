@@ -43,7 +43,7 @@ func (r *Runner) arrive(a arrival) {
 // prepare begins to enter an element by staging its input mappings. Staged events are emitted only
 // when nothing can fail any more, so an element is entered completely or not at all.
 func (r *Runner) prepare(t *token) *failure {
-	r.scope.reset(t)
+	r.resetScope(t)
 	r.staged = r.staged[:0]
 	if t.listeners.stage == starting {
 		return nil // The inputs were written before the first listener ran.
@@ -207,7 +207,7 @@ func (r *Runner) stageResult(t *token, writes []write, opened []*bpmn.Element) *
 		r.staged = append(r.staged, w.event())
 	}
 	if len(writes) == 0 && len(opened) > 0 {
-		r.scope.reset(t)
+		r.resetScope(t)
 	}
 	return r.stageWaits(t.parent, opened)
 }

@@ -36,9 +36,10 @@ type expressionScope struct {
 	work int
 }
 
-func (s *expressionScope) reset(t *token) {
-	s.inputs.reset()
-	*s = expressionScope{token: t, inputs: s.inputs}
+// resetScope begins the expressions of a token, which is nil before there is an instance.
+func (r *Runner) resetScope(t *token) {
+	r.scope.inputs.reset()
+	r.scope = expressionScope{token: t, runner: r, inputs: r.scope.inputs}
 }
 
 // Variable implements feel.Scope.
@@ -76,7 +77,6 @@ func (s *expressionScope) Seed() feel.Seed { return s.seed }
 // and none depends on where the steps have ended.
 func (r *Runner) seededScope() *expressionScope {
 	r.scope.inputs.reset()
-	r.scope.runner = r
 	r.scope.uses = nil
 	r.scope.seed = feel.Seed{r.inst.Key, r.inst.Version - r.inst.notes, r.draws}
 	r.draws++

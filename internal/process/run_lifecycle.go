@@ -137,7 +137,7 @@ func (r *Runner) beginWithoutInstance(seed uint64, now int64) {
 	r.evaluated = 0
 	r.now = now
 	r.inst = &Instance{Key: seed}
-	r.scope.reset(nil)
+	r.resetScope(nil)
 }
 
 func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *bpmn.Element, trigger event) []byte {

@@ -136,7 +136,7 @@ func (r *Runner) runCancelListener(t *token) {
 		r.endInstance(instanceEmptied)
 		return
 	}
-	r.scope.reset(t)
+	r.resetScope(t)
 	r.staged = r.staged[:0]
 	if f := r.runListener(t, cancelingProcess, listener); f != nil {
 		r.raise(t, f)

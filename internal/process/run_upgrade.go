@@ -382,7 +382,7 @@ func (r *Runner) reroute(suspects []*Wait) {
 			continue
 		}
 		t := w.token
-		r.scope.reset(t)
+		r.resetScope(t)
 		r.staged = r.staged[:0]
 		switch f := r.stageWaits(t, []*bpmn.Element{w.element}); {
 		case f != nil:

@@ -206,7 +206,7 @@ func (r *Runner) raiseToEnterAgain(t *token, f *failure) {
 // straight to the instance. If there are any, or t is an item of a multi-instance, r.scope sees them afterwards.
 func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	if t.listeners.stage.isLeaving() {
-		r.scope.reset(t)
+		r.resetScope(t)
 		return nil, nil // They were made before the first listener ran.
 	}
 	if len(t.element.Outputs) == 0 && t.pendingResult == nil && t.resultNames == nil && t.item == 0 && t.loop == nil && t.element.AdHoc == nil {
@@ -215,7 +215,7 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	if len(r.step) > maxStepBytes {
 		return nil, tooMuchWork()
 	}
-	r.scope.reset(t)
+	r.resetScope(t)
 	if t.element == r.transientVariables.catch {
 		r.scope.transient.set(r.transientVariables.doc)
 	}
