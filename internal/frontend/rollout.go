@@ -75,7 +75,7 @@ func (w *rolloutWait) ask(slots keys.Range, pause time.Duration, answered func(r
 		case reply == nil:
 			w.behind = append(w.behind, req.Group())
 			answered(slots.Last + 1)
-		case progress.GetCatalogVersion() < w.version:
+		case progress == nil, progress.CatalogVersion < w.version: // A refusal has none.
 			w.core.Loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause), answered) })
 		default:
 			answered(progress.LastSlot + 1)
