@@ -80,7 +80,7 @@ func (w *rolloutWait) ask(slots keys.Range, pause time.Duration) {
 		case reply == nil:
 			w.behind = append(w.behind, req.Group())
 			w.finishOne()
-		case progress.GetCatalogVersion() < w.version:
+		case progress == nil, progress.CatalogVersion < w.version: // A refusal has none.
 			w.core.loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause)) })
 		default:
 			// The shard may have split, and then it speaks only for the first of these slots.
