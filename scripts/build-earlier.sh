@@ -1,17 +1,17 @@
 #!/bin/sh
 # Builds millrace-v1 to millrace-v4 into a folder. Those are the binaries of the earlier cluster versions, which a
 # node runs until its data has been handed over; see docs/upgrades.md. Their sources are in git's history: each is
-# its release, with fixes to the hand-over alone.
+# its release, with fixes to the hand-over and to crashes, which leave its rules as they are.
 #
 # Usage: build-earlier.sh FOLDER [COMMIT NAME]
 #
 # Without that history this exits with 3. GOOS, GOARCH and GOFLAGS have their usual meaning.
 set -eu
 if [ $# = 1 ]; then
-	"$0" "$1" 82dadb9dcaa7dc3ecd32d3251e4c7a05ef023751 millrace-v1
-	"$0" "$1" b0a95436679d3d79de99ab0c674f49a7120e9fc0 millrace-v2
-	"$0" "$1" b0d596c6524c0e5611ddafccb9ede1e969e83f35 millrace-v3
-	exec "$0" "$1" 7db3989fbae9204ea48fd599304577333258d2b7 millrace-v4
+	"$0" "$1" d213cb1031137f97c36628355de8599023340413 millrace-v1
+	"$0" "$1" 08d4450cecb021375962af723cdb66bc15724d2c millrace-v2
+	"$0" "$1" 02d629567b2f3563c89ce8415192f034bacbd7c1 millrace-v3
+	exec "$0" "$1" 29e189dce82980cd8b5fa4581076d3b0325058ac millrace-v4
 fi
 commit=$2
 name=$3
