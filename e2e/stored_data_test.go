@@ -85,7 +85,7 @@ func holdStoredAddresses(t *testing.T) {
 func TestStoredFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 	t.Parallel()
 	earlierBuilds(t)
-	for name, nodes := range map[string]int{"a46fcb10-killed": 3, "a46fcb10-stopped": 1, "41c8fb7b-killed": 3, "41c8fb7b-stopped": 1, "55b86ba7-killed": 3, "55b86ba7-stopped": 1} {
+	for name, nodes := range map[string]int{"7db3989f-killed": 3, "7db3989f-stopped": 1, "a46fcb10-killed": 3, "a46fcb10-stopped": 1, "41c8fb7b-killed": 3, "41c8fb7b-stopped": 1, "55b86ba7-killed": 3, "55b86ba7-stopped": 1} {
 		t.Run(name, func(t *testing.T) {
 			holdStoredAddresses(t)
 			dir, stored := unpack(t, name)
@@ -107,7 +107,7 @@ func TestStoredFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 
 func TestStoredBackupsOfEveryEarlierBuildRestoreWhole(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"a46fcb10-point", "a46fcb10-backup", "41c8fb7b-point", "41c8fb7b-backup", "55b86ba7-backup", "5c48dae-backup", "d6824da-backup"} {
+	for _, name := range []string{"7db3989f-point", "7db3989f-backup", "a46fcb10-point", "a46fcb10-backup", "41c8fb7b-point", "41c8fb7b-backup", "55b86ba7-backup", "5c48dae-backup", "d6824da-backup"} {
 		t.Run(name, func(t *testing.T) {
 			dir, stored := unpack(t, name)
 			backup := filepath.Join(dir, "backup")

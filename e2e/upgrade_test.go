@@ -171,7 +171,7 @@ func TestAnUpgradeDoesNotBeginWithoutTheProgramOfALaterStep(t *testing.T) {
 	n.Binary = filepath.Join(t.TempDir(), "millrace")
 	require.NoError(t, os.Link(binary, n.Binary))
 	require.NoError(t, os.Link(binary+"-v1", n.Binary+"-v1"))
-	require.Regexp(t, `takes the program \S+millrace-v3; no data was changed`, c.refusesToRun(n))
+	require.Regexp(t, `takes the program \S+millrace-v4; no data was changed`, c.refusesToRun(n))
 	require.Equal(t, before, contentsOf(t, n.DataDir))
 }
 
@@ -187,7 +187,7 @@ func TestAnUpgradeWithoutTheEarlierBinaryChangesNothing(t *testing.T) {
 
 	n.Binary = filepath.Join(t.TempDir(), "millrace")
 	require.NoError(t, os.Link(binary, n.Binary))
-	require.Regexp(t, `takes the program \S+millrace-v3; no data was changed: .*make build`, c.refusesToRun(n))
+	require.Regexp(t, `takes the program \S+millrace-v4; no data was changed: .*make build`, c.refusesToRun(n))
 	require.Equal(t, before, contentsOf(t, n.DataDir))
 
 	n.Binary = released

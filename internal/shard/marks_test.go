@@ -35,3 +35,18 @@ func TestMarksThatCollideStopNoShard(t *testing.T) {
 		require.Len(t, c.messagesTakenBy(key), taken+1, "seed %d", seed)
 	}
 }
+
+func TestARecordWithTheMarkOfItsInputDoesNotHideThatInput(t *testing.T) {
+	c := newCluster(t)
+	digests := c.deployConnected("take: receiveTask; message item k2; with first\nstart -> take -> take", "first")
+	key := c.must("start", "k1", start("p", "", nil))
+	for version, record := range []uint64{7, 0} {
+		// No version gives an instance both.
+		v := int32(version + 1)
+		req := copyFor(&api.Receiver{ProcessId: "p", ElementId: "take", Connector: digests["take"], SinceVersion: v, UntilVersion: v})
+		req.GetPublish().Input, req.GetPublish().Record = 7, record
+		c.must(fmt.Sprint(version), "", req)
+		c.settle()
+		require.Len(t, c.messagesTakenBy(key), 1)
+	}
+}

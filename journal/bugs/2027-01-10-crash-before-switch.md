@@ -1,4 +1,4 @@
-# A node can crash just before the switch to cluster version 4
+# A node could crash just before the switch to cluster version 4
 
 Date: 2027-01-10
 
@@ -10,6 +10,8 @@ This wait is for version 0, so such a reply passes as a confirmation. We take it
 
 `a46fcb10` and the present build would dereference the same missing receipt a line later. The present build waits for version 0 only before a switch to a later cluster version.
 
-**Fix.** None yet. `ask` should ask again whenever the reply has no progress, here and in the commit from which `millrace-v3` is built.
+An independent check later reproduced it in three of six upgrades, with a shard whose queue was full, which confirms the guess.
 
-**Test.** None. The run was the upgrade with seed 920105 of [this check](../runs/2027-01-10-promise-check-of-bcd7ea53.md), and was not repeated.
+**Fix.** A reply without progress is no answer, and the shard is asked again. The programs of all four earlier cluster versions had the same line, and all have the fix. It has no cost.
+
+**Test.** `TestARefusalConfirmsNoRollout` in `internal/frontend`.

@@ -20,12 +20,12 @@ import (
 // noteInput keeps what hasTakenInput needs. r may be nil.
 func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 	if a.Input != 0 {
-		taken := cmp.Or(mw.noteOn(w, a.Input).input, &record.TakenInput{Definition: w.inst.DefinitionKey})
+		taken := cmp.Or(mw.takenInput(w, a.Input), &record.TakenInput{Definition: w.inst.DefinitionKey})
 		narrowed, _ := mw.takenWith(taken, w, w.Element(), a, r)
-		mw.Rows.Put(alternativeKey(w.inst.Key, a.Input), mw.Encode(narrowed))
+		mw.Rows.Put(takenInputKey(w.inst.Key, a.Input), mw.Encode(narrowed))
 	}
 	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
-		mw.Rows.Put(alternativeKey(w.inst.Key, api.MarkOfConnector(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
+		mw.Rows.Put(takenInputKey(w.inst.Key, api.MarkOfConnector(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
 	}
 }
 
@@ -34,12 +34,12 @@ func (mw *Waits) hasTakenInput(w *messageWait, e *bpmn.Element, a api.Audience, 
 	if a.Input == 0 {
 		return false
 	}
-	if taken := mw.noteOn(w, a.Input).input; taken != nil {
+	if taken := mw.takenInput(w, a.Input); taken != nil {
 		_, isOwed := mw.takenWith(taken, w, e, a, r)
 		return !isOwed
 	}
 	return slices.ContainsFunc(a.SameId, func(mark uint64) bool {
-		first := mw.noteOn(w, mark).input
+		first := mw.takenInput(w, mark)
 		if first == nil {
 			return false
 		}
