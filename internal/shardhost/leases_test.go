@@ -34,5 +34,6 @@ func TestALeaderKeepsTrackOfOnlySoManyJobTypes(t *testing.T) {
 
 		r.host.Follow()
 		r.host.Lead()
+		r.clock.Advance(0)
 	}
 }

@@ -228,6 +228,11 @@ func (*rig) JobLimit(string) *api.JobLimit { return nil }
 
 func (*rig) CountLeases(keys.Range, string, func(int, bool)) {}
 
+func (*rig) Index() uint64                                               { return 1 }
+func (*rig) CollectLeases(_ term.Claim, done func([]*wire.PassedLeases)) { done(nil) }
+func (*rig) SettleLeases(term.Claim)                                     {}
+func (*rig) LeaveLeases(term.Claim, term.Bequest)                        {}
+
 func (r *rig) BindingsVersion() uint64 { return uint64(len(r.models)) }
 
 func (r *rig) Resolve(b *record.Binding, done func(*record.Resolution)) {

@@ -85,3 +85,20 @@ func TestAPauseAfterAFetchDoesNotCountAsAWaitForJobs(t *testing.T) {
 	d.conclude(w)
 	require.EqualValues(t, 1001, waited)
 }
+
+// Of two fetches from one shard, the first takes the last job and drops the source, and the second comes back empty after a tick.
+func TestAPollWhoseFetchOutlastsItsSourceIsAnswered(t *testing.T) {
+	l := new(looptest.Manual)
+	d := newLoneDispatcher(l)
+	answered := false
+	d.Activate(t.Context(), &api.ActivateJobs{Type: "j", MaxJobs: 1, RequestTimeout: time.Minute.Milliseconds()}, func(*api.Response) { answered = true })
+	line := d.types["j"]
+	w := &draw{t: line, p: line.polls[0]}
+	line.polls = nil
+	line.fetches++
+	l.Advance(2 * demandLife)
+	line.fetches--
+	d.conclude(w)
+	l.Advance(time.Minute)
+	require.True(t, answered)
+}

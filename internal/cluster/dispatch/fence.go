@@ -33,7 +33,8 @@ func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply,
 		}
 		var undelivered []uint64
 		pending := 0
-		timeout := max(fetchTimeout, d.timeouts[shard])
+		// A write takes as many round trips as the fetch has, and a sync.
+		timeout := max(fetchTimeout, d.timeouts[shard], 2*(d.Runtime.Now()-w.began))
 		for _, job := range found.Jobs {
 			if !needsWrite(job) {
 				continue

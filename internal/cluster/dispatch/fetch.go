@@ -97,8 +97,14 @@ func (t *typeState) dropSource(s *source) {
 	t.unpassed = slices.DeleteFunc(t.unpassed, isIt)
 }
 
-// match pairs waiting polls with sources. It announces demand if polls are left over, and passes hints on if none are.
+// match pairs waiting polls with sources. It passes hints on if no poll is left over.
 func (d *Dispatcher) match(t *typeState) {
+	if len(t.polls) > 0 {
+		d.announceDemand(t)
+		if d.Runtime.Now() < t.listenUntil {
+			return
+		}
+	}
 	for len(t.polls) > 0 {
 		p := t.polls[0]
 		if p.ctx.Err() != nil {
@@ -112,12 +118,10 @@ func (d *Dispatcher) match(t *typeState) {
 			wanted = min(wanted, t.permit.jobs)
 		} else if d.Map().JobLimit(t.jobType) != nil {
 			d.askForPermit(t)
-			d.announceDemand(t)
 			return
 		}
 		chosen := d.choose(t, wanted)
 		if len(chosen) == 0 {
-			d.announceDemand(t)
 			return
 		}
 		t.polls = t.polls[1:]
@@ -165,6 +169,9 @@ func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source, wanted int) {
 	w := &draw{t: t, p: p, pending: len(chosen), began: d.Runtime.Now(), permit: t.permit}
 	t.permit = nil
+	if w.permit != nil {
+		d.keepRenewing(t, w.permit)
+	}
 	d.workers.noteFetch(p.ask, d.Runtime.Now())
 	if len(chosen) == 1 {
 		ask := p.ask
@@ -197,6 +204,7 @@ func (d *Dispatcher) draw(t *typeState, p *poll, chosen []*source, wanted int) {
 // fetch asks a shard for jobs. The lease is encoded before it returns.
 func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 	s.fetches++
+	w.t.fetches++
 	hints := s.hints
 	d.fetches++
 	f := fetch{d.slotsOf(s.shard), d.FirstFetch + d.fetches}
@@ -207,6 +215,7 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 	sentAt := d.Runtime.Now()
 	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), d.fenced(w, s.shard, f.id, func(reply *wire.Reply, inDoubt bool) {
 		s.fetches--
+		w.t.fetches--
 		s.answers++
 		s.late = false
 		w.pending--
@@ -268,10 +277,6 @@ func (d *Dispatcher) conclude(w *draw) {
 		}
 		d.answer(p, new(api.Jobs))
 	default:
-		// Its worker has room for more. If this node's own shards had a job for every poll, the others would never hear of it.
-		if len(w.jobs) < int(p.ask.MaxJobs) {
-			d.announceDemand(w.t)
-		}
 		d.answer(p, &api.Jobs{Jobs: w.jobs, Waited: (w.began - p.began).Milliseconds() + 1, InDoubt: w.pending > 0})
 	}
 	w.p = nil

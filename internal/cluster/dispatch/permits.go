@@ -14,11 +14,15 @@ import (
 // askAgainAfter is the pause after the owner of a limit has not answered.
 const askAgainAfter = 50 * time.Millisecond
 
+// renewPermitEvery is longer than most draws take, so that only those over slow links renew their permits.
+const renewPermitEvery = leasing.PermitLife / 8
+
 // A permit lets one draw hand out some jobs of a type that has a limit. shardhost/leasing/limits.go has the protocol.
 type permit struct {
-	id    uint64
-	jobs  int
-	until time.Duration
+	id      uint64
+	jobs    int
+	until   time.Duration
+	settled bool
 }
 
 // askForPermit is for a type whose first poll waits. It has one question under way at a time.
@@ -55,8 +59,28 @@ func (d *Dispatcher) askForPermit(t *typeState) {
 	})
 }
 
+// keepRenewing keeps a permit alive until it is settled, however many round trips its draw takes.
+func (d *Dispatcher) keepRenewing(t *typeState, p *permit) {
+	var renew func()
+	renew = func() {
+		if p.settled {
+			return
+		}
+		until := d.Runtime.Now() + leasing.PermitLife
+		d.callOwner(&wire.Permit{Type: t.jobType, Id: p.id, Renew: true}, func(reply *wire.Reply, _ bool) {
+			if reply.GetAllowance().GetGranted() > 0 {
+				p.until = max(p.until, until)
+			}
+		})
+		d.Loop.After(renewPermitEvery, renew)
+	}
+	age := d.Runtime.Now() - (p.until - leasing.PermitLife)
+	d.Loop.After(max(0, renewPermitEvery-age), renew)
+}
+
 // settle tells the owner which jobs a permit has been used for. If that is lost, the whole permit counts as used.
 func (d *Dispatcher) settle(t *typeState, p *permit, jobs []*api.Job) {
+	p.settled = true
 	settled := &wire.Permit{Type: t.jobType, Id: p.id}
 	for _, job := range jobs {
 		settled.Slots = append(settled.Slots, keys.Slot(job.Key))
@@ -65,12 +89,12 @@ func (d *Dispatcher) settle(t *typeState, p *permit, jobs []*api.Job) {
 }
 
 func (d *Dispatcher) callOwner(p *wire.Permit, done func(reply *wire.Reply, inDoubt bool)) {
-	d.send(router.Slot(keys.SlotOf(d.Map().Salt, p.Type)), &wire.Lease{Permit: p}, fetchTimeout, done)
+	d.send(router.Slot(keys.SlotOf(d.Map().Salt, p.Type)), &wire.Lease{Permit: p}, leasing.PermitLife, done)
 }
 
 // CountLeases asks how many jobs of a type are leased in some slots. That fails if they are not all in one shard.
 func (d *Dispatcher) CountLeases(slots keys.Range, jobType string, done func(leases int, counted bool)) {
-	d.send(router.Slot(slots.First), &wire.Lease{Count: jobType}, fetchTimeout, func(reply *wire.Reply, _ bool) {
+	d.send(router.Slot(slots.First), &wire.Lease{Count: jobType}, maxFetchTimeout, func(reply *wire.Reply, _ bool) {
 		a := reply.GetAllowance()
 		done(int(a.GetLeases()), a != nil && a.FirstSlot <= slots.First && slots.Last <= a.LastSlot)
 	})

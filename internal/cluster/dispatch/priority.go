@@ -44,10 +44,6 @@ func (d *Dispatcher) notePriority(t *typeState, s *source, reply *wire.Reply, hi
 	}
 	t.ranked = t.ranked || s.priority != 0
 	t.extendTurn(s, reply.Contended)
-	// A backlog fills every poll, and the other shards would never hear of this node's workers.
-	if reply.Backlog || t.ranked {
-		d.announceDemand(t)
-	}
 }
 
 // contendedTurns is how many turns in a row a shard gets while several keys wait there. With one each, the shards that have

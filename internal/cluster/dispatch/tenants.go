@@ -25,7 +25,7 @@ func (d *Dispatcher) activateInTenants(p *poll) {
 		p.ask.Type = api.Qualify(tenant, jobType)
 		d.workers.note(p.ask, d.Runtime.Now())
 		t := d.typeState(p.ask.Type)
-		t.polls = append(t.polls, p)
+		d.enqueue(t, p)
 		p.lines = append(p.lines, t)
 	}
 	d.polls += len(p.lines)
@@ -38,9 +38,6 @@ func (d *Dispatcher) activateInTenants(p *poll) {
 func (d *Dispatcher) matchAll(lines []*typeState) {
 	for _, t := range lines {
 		d.match(t)
-		if len(t.sources) == 0 { // Another tenant may take each poll at once, and this one's shards must still hear of the worker.
-			d.announceDemand(t)
-		}
 	}
 }
 

@@ -22,20 +22,11 @@ type StateMachine interface {
 	Query(call *wire.Call, reply Reply)
 	// Lead says that this replica leads, and has applied all entries of earlier leaders.
 	Lead()
-	// Follow says that it no longer leads. It is called before any entry of a later leader is applied.
+	// Follow says that it no longer leads. It is called before any entry of a later leader is applied, and when the group is sealed.
 	// It must not use the store, which may have failed.
 	Follow()
 	// Seal says that the group has ended, and its successors go on from its rows. No other method is called after it.
 	Seal()
-}
-
-// A Leaser is a StateMachine that keeps what it has leased beyond its term, in case it is elected again at once.
-type Leaser interface {
-	// ForgetLeases says that another replica leads, and so is the one to hear which leases end.
-	ForgetLeases()
-	// PassLeases encodes them for the TakeLeases of the next leader; see leaseWait.
-	PassLeases() []byte
-	TakeLeases([]byte)
 }
 
 // A Reply is called once with the outcome of a call, on any loop.
@@ -58,6 +49,8 @@ type Env interface {
 	// Propose logs a command of the state machine's own, if this replica still leads. Its flow
 	// must be of a class that is never refused. reply is called on Loop.
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
+	// Index returns that of the entry which is being applied, or else of the last one. A successor's log continues its parent's.
+	Index() uint64
 	// Now estimates the Earliest of a Stamp taken now.
 	Now() int64
 	// HasTime reports whether a quorum has agreed on the time since the replica was opened. Until then, Now lags by as long as the group was down.

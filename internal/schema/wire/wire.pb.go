@@ -170,6 +170,56 @@ func (Reply_Status) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{2, 0}
 }
 
+type Succession_Step int32
+
+const (
+	Succession_ASK    Succession_Step = 0
+	Succession_ANSWER Succession_Step = 1
+	// The new leader asks no more, and leases jobs itself.
+	Succession_SETTLED Succession_Step = 2
+)
+
+// Enum value maps for Succession_Step.
+var (
+	Succession_Step_name = map[int32]string{
+		0: "ASK",
+		1: "ANSWER",
+		2: "SETTLED",
+	}
+	Succession_Step_value = map[string]int32{
+		"ASK":     0,
+		"ANSWER":  1,
+		"SETTLED": 2,
+	}
+)
+
+func (x Succession_Step) Enum() *Succession_Step {
+	p := new(Succession_Step)
+	*p = x
+	return p
+}
+
+func (x Succession_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Succession_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_wire_v1_wire_proto_enumTypes[2].Descriptor()
+}
+
+func (Succession_Step) Type() protoreflect.EnumType {
+	return &file_millrace_wire_v1_wire_proto_enumTypes[2]
+}
+
+func (x Succession_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Succession_Step.Descriptor instead.
+func (Succession_Step) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+}
+
 // These are the values of recovery.Purpose.
 type Probe_Purpose int32
 
@@ -210,11 +260,11 @@ func (x Probe_Purpose) String() string {
 }
 
 func (Probe_Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[2].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
 }
 
 func (Probe_Purpose) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[2]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
 }
 
 func (x Probe_Purpose) Number() protoreflect.EnumNumber {
@@ -223,7 +273,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Arbitration_Purpose int32
@@ -262,11 +312,11 @@ func (x Arbitration_Purpose) String() string {
 }
 
 func (Arbitration_Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[3].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[4].Descriptor()
 }
 
 func (Arbitration_Purpose) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[3]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[4]
 }
 
 func (x Arbitration_Purpose) Number() protoreflect.EnumNumber {
@@ -275,7 +325,7 @@ func (x Arbitration_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Arbitration_Purpose.Descriptor instead.
 func (Arbitration_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type MoveProgress_Stage int32
@@ -316,11 +366,11 @@ func (x MoveProgress_Stage) String() string {
 }
 
 func (MoveProgress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[4].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[5].Descriptor()
 }
 
 func (MoveProgress_Stage) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[4]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[5]
 }
 
 func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
@@ -329,7 +379,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Greeting_Kind int32
@@ -372,11 +422,11 @@ func (x Greeting_Kind) String() string {
 }
 
 func (Greeting_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_wire_v1_wire_proto_enumTypes[5].Descriptor()
+	return file_millrace_wire_v1_wire_proto_enumTypes[6].Descriptor()
 }
 
 func (Greeting_Kind) Type() protoreflect.EnumType {
-	return &file_millrace_wire_v1_wire_proto_enumTypes[5]
+	return &file_millrace_wire_v1_wire_proto_enumTypes[6]
 }
 
 func (x Greeting_Kind) Number() protoreflect.EnumNumber {
@@ -385,7 +435,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -612,9 +662,8 @@ type Reply struct {
 	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
 	// Set for a sample of the writes.
 	Timing *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
-	// With more, for a LEASE: the priority of the next job, and whether that has waited for long.
+	// With more, for a LEASE: the priority of the next job.
 	NextPriority int32      `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
-	Backlog      bool       `protobuf:"varint,31,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Allowance    *Allowance `protobuf:"bytes,32,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// With more, for a LEASE: several fairness keys wait at the next priority.
 	Contended     bool `protobuf:"varint,33,opt,name=contended,proto3" json:"contended,omitempty"`
@@ -776,13 +825,6 @@ func (x *Reply) GetNextPriority() int32 {
 		return x.NextPriority
 	}
 	return 0
-}
-
-func (x *Reply) GetBacklog() bool {
-	if x != nil {
-		return x.Backlog
-	}
-	return false
 }
 
 func (x *Reply) GetAllowance() *Allowance {
@@ -989,7 +1031,9 @@ type Permit struct {
 	// Zero settles the permit.
 	Wanted uint32 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// When it is settled: the slot of each job that a worker got.
-	Slots         []uint32 `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	Slots []uint32 `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	// Asks for the permit's life to begin anew, and does not settle it.
+	Renew         bool `protobuf:"varint,5,opt,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1094,13 @@ func (x *Permit) GetSlots() []uint32 {
 		return x.Slots
 	}
 	return nil
+}
+
+func (x *Permit) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
 }
 
 // Allowance answers a Lease that asks for a permit or a count.
@@ -1131,10 +1182,14 @@ func (x *Allowance) GetLastSlot() uint32 {
 	return 0
 }
 
-// PassedLeases is what a leader tells the replica that has taken over from it.
+// PassedLeases is a stretch of the leases that a former leader has left.
 type PassedLeases struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leases        []*PassedLeases_Lease  `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leases []*PassedLeases_Lease  `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The last log entry that they reflect.
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Where the next stretch begins, or zero after the last.
+	Next          uint32 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1231,133 @@ func (x *PassedLeases) GetLeases() []*PassedLeases_Lease {
 	return nil
 }
 
+func (x *PassedLeases) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *PassedLeases) GetNext() uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+// Succession is how a shard's new leader collects the leases of earlier ones. A term is named by its first log entry.
+type Succession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Succession_Step        `protobuf:"varint,1,opt,name=step,proto3,enum=millrace.wire.v1.Succession_Step" json:"step,omitempty"`
+	Shard uint64                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The new leader's term.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Where the stretch begins that is asked for, or given.
+	Offset uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// With ASK: the shard that this one has replaced, if any, and this one's slots.
+	Parent    uint64 `protobuf:"varint,5,opt,name=parent,proto3" json:"parent,omitempty"`
+	FirstSlot uint32 `protobuf:"varint,6,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32 `protobuf:"varint,7,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// With ANSWER: the latest earlier term that the node knows to have leased jobs, and the leases if it led that term.
+	EarlierTerm   uint64        `protobuf:"varint,8,opt,name=earlier_term,json=earlierTerm,proto3" json:"earlier_term,omitempty"`
+	Passed        *PassedLeases `protobuf:"bytes,9,opt,name=passed,proto3" json:"passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Succession) GetStep() Succession_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Succession_ASK
+}
+
+func (x *Succession) GetShard() uint64 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Succession) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Succession) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Succession) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Succession) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *Succession) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *Succession) GetEarlierTerm() uint64 {
+	if x != nil {
+		return x.EarlierTerm
+	}
+	return 0
+}
+
+func (x *Succession) GetPassed() *PassedLeases {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
 // Gather is the body of a GATHER call. The answer merges those of the shards that the node leads. Its coverage has
 // the position of each that answered, and names as missing each that refused. The caller must ask the others itself.
 type Gather struct {
@@ -1191,7 +1373,7 @@ type Gather struct {
 
 func (x *Gather) Reset() {
 	*x = Gather{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1385,7 @@ func (x *Gather) String() string {
 func (*Gather) ProtoMessage() {}
 
 func (x *Gather) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1398,7 @@ func (x *Gather) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gather.ProtoReflect.Descriptor instead.
 func (*Gather) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gather) GetRequest() *api.Request {
@@ -1280,7 +1462,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1474,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1487,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -1501,7 +1683,7 @@ type Arbitration struct {
 
 func (x *Arbitration) Reset() {
 	*x = Arbitration{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1695,7 @@ func (x *Arbitration) String() string {
 func (*Arbitration) ProtoMessage() {}
 
 func (x *Arbitration) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1708,7 @@ func (x *Arbitration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration.ProtoReflect.Descriptor instead.
 func (*Arbitration) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Arbitration) GetGroup() uint64 {
@@ -1605,7 +1787,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1799,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1812,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1743,7 +1925,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1937,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1950,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -1837,7 +2019,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2031,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2044,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1900,7 +2082,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2094,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2107,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -2000,7 +2182,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2194,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2207,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -2114,7 +2296,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2308,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2321,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -2306,7 +2488,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2500,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2513,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -2404,7 +2586,7 @@ func (x *Greeting) GetClusterVersion() uint32 {
 	return 0
 }
 
-// Demand spreads where idle workers are.
+// Demand spreads where workers are.
 type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workers       []*Workers             `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
@@ -2414,7 +2596,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2608,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2621,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -2461,7 +2643,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2655,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2668,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Workers) GetJobType() string {
@@ -2510,7 +2692,7 @@ func (x *Workers) GetLifetime() int64 {
 	return 0
 }
 
-// Supply tells a node with idle workers that a shard has jobs for them.
+// Supply tells a node with workers that a shard has jobs for them.
 type Supply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	JobType string                 `protobuf:"bytes,1,opt,name=job_type,json=jobType,proto3" json:"job_type,omitempty"`
@@ -2527,7 +2709,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2721,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2734,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2619,7 +2801,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2813,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2826,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2726,7 +2908,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2920,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2933,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Speed) GetAnswer() bool {
@@ -2796,7 +2978,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2990,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3003,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -2872,7 +3054,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3066,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3165,7 @@ type Arbitration_Note struct {
 
 func (x *Arbitration_Note) Reset() {
 	*x = Arbitration_Note{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3177,7 @@ func (x *Arbitration_Note) String() string {
 func (*Arbitration_Note) ProtoMessage() {}
 
 func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3190,7 @@ func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration_Note.ProtoReflect.Descriptor instead.
 func (*Arbitration_Note) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Arbitration_Note) GetTerm() uint64 {
@@ -3053,7 +3235,7 @@ type Arbitration_Testimony struct {
 
 func (x *Arbitration_Testimony) Reset() {
 	*x = Arbitration_Testimony{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3247,7 @@ func (x *Arbitration_Testimony) String() string {
 func (*Arbitration_Testimony) ProtoMessage() {}
 
 func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3260,7 @@ func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration_Testimony.ProtoReflect.Descriptor instead.
 func (*Arbitration_Testimony) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 1}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Arbitration_Testimony) GetNote() *Arbitration_Note {
@@ -3148,7 +3330,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06GATHER\x10\x8d\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xc9\x06\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb5\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -3168,8 +3350,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05final\x18\r \x01(\bR\x05final\x123\n" +
 	"\afinding\x18\x11 \x01(\v2\x19.millrace.wire.v1.FindingR\afinding\x120\n" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
-	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x12\x18\n" +
-	"\abacklog\x18\x1f \x01(\bR\abacklog\x129\n" +
+	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x129\n" +
 	"\tallowance\x18  \x01(\v2\x1b.millrace.wire.v1.AllowanceR\tallowance\x12\x1c\n" +
 	"\tcontended\x18! \x01(\bR\tcontended\"i\n" +
 	"\x06Status\x12\b\n" +
@@ -3181,7 +3362,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\vNEEDS_MODEL\x10\x03\x12\f\n" +
 	"\bIN_DOUBT\x10\x04\x12\v\n" +
 	"\aNOT_YET\x10\x05\x12\t\n" +
-	"\x05MOVED\x10F\"L\n" +
+	"\x05MOVED\x10FJ\x04\b\x1f\x10 \"L\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
@@ -3196,12 +3377,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06permit\x18\a \x01(\v2\x18.millrace.wire.v1.PermitR\x06permit\x12\x14\n" +
 	"\x05count\x18\b \x01(\tR\x05count\x12 \n" +
 	"\vundelivered\x18\t \x03(\x06R\vundeliveredB\x11\n" +
-	"\x0f_least_priority\"Z\n" +
+	"\x0f_least_priority\"p\n" +
 	"\x06Permit\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06wanted\x18\x03 \x01(\rR\x06wanted\x12\x14\n" +
-	"\x05slots\x18\x04 \x03(\rR\x05slots\"\x9a\x01\n" +
+	"\x05slots\x18\x04 \x03(\rR\x05slots\x12\x14\n" +
+	"\x05renew\x18\x05 \x01(\bR\x05renew\"\x9a\x01\n" +
 	"\tAllowance\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\rR\agranted\x12\x1f\n" +
 	"\vretry_after\x18\x02 \x01(\rR\n" +
@@ -3209,9 +3391,11 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06leases\x18\x03 \x01(\rR\x06leases\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x04 \x01(\rR\tfirstSlot\x12\x1b\n" +
-	"\tlast_slot\x18\x05 \x01(\rR\blastSlot\"\xb8\x02\n" +
+	"\tlast_slot\x18\x05 \x01(\rR\blastSlot\"\xe6\x02\n" +
 	"\fPassedLeases\x12<\n" +
-	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x1a\xe9\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2$.millrace.wire.v1.PassedLeases.LeaseR\x06leases\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\x1a\xe9\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x10\n" +
@@ -3223,7 +3407,24 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aprocess\x18\b \x01(\x06R\aprocess\x12\x1a\n" +
 	"\bpriority\x18\t \x01(\x11R\bpriority\x12\x14\n" +
 	"\x05group\x18\n" +
-	" \x01(\x06R\x05group\"f\n" +
+	" \x01(\x06R\x05group\"\xde\x02\n" +
+	"\n" +
+	"Succession\x125\n" +
+	"\x04step\x18\x01 \x01(\x0e2!.millrace.wire.v1.Succession.StepR\x04step\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\x04R\x05shard\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06parent\x18\x05 \x01(\x04R\x06parent\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x06 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\a \x01(\rR\blastSlot\x12!\n" +
+	"\fearlier_term\x18\b \x01(\x04R\vearlierTerm\x126\n" +
+	"\x06passed\x18\t \x01(\v2\x1e.millrace.wire.v1.PassedLeasesR\x06passed\"(\n" +
+	"\x04Step\x12\a\n" +
+	"\x03ASK\x10\x00\x12\n" +
+	"\n" +
+	"\x06ANSWER\x10\x01\x12\v\n" +
+	"\aSETTLED\x10\x02\"f\n" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
@@ -3433,89 +3634,93 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 	return file_millrace_wire_v1_wire_proto_rawDescData
 }
 
-var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),                // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),             // 1: millrace.wire.v1.Reply.Status
-	(Probe_Purpose)(0),            // 2: millrace.wire.v1.Probe.Purpose
-	(Arbitration_Purpose)(0),      // 3: millrace.wire.v1.Arbitration.Purpose
-	(MoveProgress_Stage)(0),       // 4: millrace.wire.v1.MoveProgress.Stage
-	(Greeting_Kind)(0),            // 5: millrace.wire.v1.Greeting.Kind
-	(*Call)(nil),                  // 6: millrace.wire.v1.Call
-	(*Finding)(nil),               // 7: millrace.wire.v1.Finding
-	(*Reply)(nil),                 // 8: millrace.wire.v1.Reply
-	(*Timing)(nil),                // 9: millrace.wire.v1.Timing
-	(*Lease)(nil),                 // 10: millrace.wire.v1.Lease
-	(*Permit)(nil),                // 11: millrace.wire.v1.Permit
-	(*Allowance)(nil),             // 12: millrace.wire.v1.Allowance
-	(*PassedLeases)(nil),          // 13: millrace.wire.v1.PassedLeases
-	(*Gather)(nil),                // 14: millrace.wire.v1.Gather
-	(*Probe)(nil),                 // 15: millrace.wire.v1.Probe
-	(*Arbitration)(nil),           // 16: millrace.wire.v1.Arbitration
-	(*Chunk)(nil),                 // 17: millrace.wire.v1.Chunk
-	(*LogStream)(nil),             // 18: millrace.wire.v1.LogStream
-	(*Entry)(nil),                 // 19: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),          // 20: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),            // 21: millrace.wire.v1.Comparison
-	(*Gossip)(nil),                // 22: millrace.wire.v1.Gossip
-	(*Greeting)(nil),              // 23: millrace.wire.v1.Greeting
-	(*Demand)(nil),                // 24: millrace.wire.v1.Demand
-	(*Workers)(nil),               // 25: millrace.wire.v1.Workers
-	(*Supply)(nil),                // 26: millrace.wire.v1.Supply
-	(*Report)(nil),                // 27: millrace.wire.v1.Report
-	(*Speed)(nil),                 // 28: millrace.wire.v1.Speed
-	(*Leadership)(nil),            // 29: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),    // 30: millrace.wire.v1.PassedLeases.Lease
-	(*Arbitration_Note)(nil),      // 31: millrace.wire.v1.Arbitration.Note
-	(*Arbitration_Testimony)(nil), // 32: millrace.wire.v1.Arbitration.Testimony
-	(*api.Response)(nil),          // 33: millrace.v1.Response
-	(*record.ControlEntry)(nil),   // 34: millrace.record.v1.ControlEntry
-	(*record.Ack)(nil),            // 35: millrace.record.v1.Ack
-	(*api.ActivateJobs)(nil),      // 36: millrace.v1.ActivateJobs
-	(*api.Request)(nil),           // 37: millrace.v1.Request
-	(*record.Change)(nil),         // 38: millrace.record.v1.Change
-	(*record.Member)(nil),         // 39: millrace.record.v1.Member
-	(*api.Activity)(nil),          // 40: millrace.v1.Activity
-	(*api.JobQueue)(nil),          // 41: millrace.v1.JobQueue
-	(*api.StoreCheck)(nil),        // 42: millrace.v1.StoreCheck
+	(Succession_Step)(0),          // 2: millrace.wire.v1.Succession.Step
+	(Probe_Purpose)(0),            // 3: millrace.wire.v1.Probe.Purpose
+	(Arbitration_Purpose)(0),      // 4: millrace.wire.v1.Arbitration.Purpose
+	(MoveProgress_Stage)(0),       // 5: millrace.wire.v1.MoveProgress.Stage
+	(Greeting_Kind)(0),            // 6: millrace.wire.v1.Greeting.Kind
+	(*Call)(nil),                  // 7: millrace.wire.v1.Call
+	(*Finding)(nil),               // 8: millrace.wire.v1.Finding
+	(*Reply)(nil),                 // 9: millrace.wire.v1.Reply
+	(*Timing)(nil),                // 10: millrace.wire.v1.Timing
+	(*Lease)(nil),                 // 11: millrace.wire.v1.Lease
+	(*Permit)(nil),                // 12: millrace.wire.v1.Permit
+	(*Allowance)(nil),             // 13: millrace.wire.v1.Allowance
+	(*PassedLeases)(nil),          // 14: millrace.wire.v1.PassedLeases
+	(*Succession)(nil),            // 15: millrace.wire.v1.Succession
+	(*Gather)(nil),                // 16: millrace.wire.v1.Gather
+	(*Probe)(nil),                 // 17: millrace.wire.v1.Probe
+	(*Arbitration)(nil),           // 18: millrace.wire.v1.Arbitration
+	(*Chunk)(nil),                 // 19: millrace.wire.v1.Chunk
+	(*LogStream)(nil),             // 20: millrace.wire.v1.LogStream
+	(*Entry)(nil),                 // 21: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),          // 22: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),            // 23: millrace.wire.v1.Comparison
+	(*Gossip)(nil),                // 24: millrace.wire.v1.Gossip
+	(*Greeting)(nil),              // 25: millrace.wire.v1.Greeting
+	(*Demand)(nil),                // 26: millrace.wire.v1.Demand
+	(*Workers)(nil),               // 27: millrace.wire.v1.Workers
+	(*Supply)(nil),                // 28: millrace.wire.v1.Supply
+	(*Report)(nil),                // 29: millrace.wire.v1.Report
+	(*Speed)(nil),                 // 30: millrace.wire.v1.Speed
+	(*Leadership)(nil),            // 31: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),    // 32: millrace.wire.v1.PassedLeases.Lease
+	(*Arbitration_Note)(nil),      // 33: millrace.wire.v1.Arbitration.Note
+	(*Arbitration_Testimony)(nil), // 34: millrace.wire.v1.Arbitration.Testimony
+	(*api.Response)(nil),          // 35: millrace.v1.Response
+	(*record.ControlEntry)(nil),   // 36: millrace.record.v1.ControlEntry
+	(*record.Ack)(nil),            // 37: millrace.record.v1.Ack
+	(*api.ActivateJobs)(nil),      // 38: millrace.v1.ActivateJobs
+	(*api.Request)(nil),           // 39: millrace.v1.Request
+	(*record.Change)(nil),         // 40: millrace.record.v1.Change
+	(*record.Member)(nil),         // 41: millrace.record.v1.Member
+	(*api.Activity)(nil),          // 42: millrace.v1.Activity
+	(*api.JobQueue)(nil),          // 43: millrace.v1.JobQueue
+	(*api.StoreCheck)(nil),        // 44: millrace.v1.StoreCheck
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	33, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	34, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	35, // 4: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
-	7,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
-	9,  // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	12, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
-	36, // 8: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	11, // 9: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
-	30, // 10: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	37, // 11: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	2,  // 12: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	3,  // 13: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
-	31, // 14: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
-	32, // 15: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
-	19, // 16: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	4,  // 17: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	38, // 18: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	5,  // 19: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	39, // 20: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	22, // 21: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	39, // 22: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
-	25, // 23: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	29, // 24: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	40, // 25: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	41, // 26: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	28, // 27: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	42, // 28: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
-	31, // 29: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	35, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	36, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	37, // 4: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
+	8,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
+	10, // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
+	13, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
+	38, // 8: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	12, // 9: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
+	32, // 10: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	2,  // 11: millrace.wire.v1.Succession.step:type_name -> millrace.wire.v1.Succession.Step
+	14, // 12: millrace.wire.v1.Succession.passed:type_name -> millrace.wire.v1.PassedLeases
+	39, // 13: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	3,  // 14: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	4,  // 15: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
+	33, // 16: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
+	34, // 17: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
+	21, // 18: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	5,  // 19: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	40, // 20: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	6,  // 21: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	41, // 22: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	24, // 23: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	41, // 24: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
+	27, // 25: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	31, // 26: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	42, // 27: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	43, // 28: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	30, // 29: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	44, // 30: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
+	33, // 31: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -3529,8 +3734,8 @@ func file_millrace_wire_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   27,
+			NumEnums:      7,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

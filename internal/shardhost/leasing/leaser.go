@@ -1,7 +1,7 @@
 // Package leasing hands a shard's queued jobs to workers, each for a limited time.
 //
-// The Table of leases belongs to a replica, and outlives its terms. A Leaser serves one term: it decides which jobs go
-// next, tells the node which types have jobs, and enforces the limits of job types.
+// A Leaser serves one term: it decides which jobs go next, tells the node which types have jobs, and enforces the limits
+// of job types. It begins with the leases of the term before, and leaves its own Table to the next.
 package leasing
 
 import (
@@ -27,8 +27,6 @@ const (
 	abandonedFor = time.Minute
 	// mostLapsed bounds the jobs whose lapsed leases are counted.
 	mostLapsed = 1 << 14
-	// backlogAfter is how long the next job has waited when a queue counts as a backlog.
-	backlogAfter = time.Second
 )
 
 // A Leaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
@@ -40,6 +38,11 @@ type Leaser struct {
 	timers     *scheduler.Scheduler
 	counter    queueCounter
 
+	claim term.Claim
+	// settled says that it has the leases of earlier leaders. Until then it offers no job, and undelivered has the calls that it will have to apply to those.
+	settled     bool
+	undelivered []*wire.Lease
+
 	// queues has the types that may have a job without a lease.
 	queues map[string]*jobQueue
 	// nextExpiry is no later than the end of any lease.
@@ -49,7 +52,7 @@ type Leaser struct {
 	abandonedAt map[uint64]time.Duration
 	// lapsed counts the leases that have run out, by job.
 	lapsed map[uint64]uint32
-	// limiters has the limits that this shard owns, while they are asked about; see limits.go.
+	// limiters has the limits that this shard owns and has been asked about; see limits.go.
 	limiters map[string]*limiter
 	search   freeSearch
 	// restored says that the stored leases have been read.
@@ -80,8 +83,8 @@ type jobQueue struct {
 	withheld  bool
 }
 
-// NewLeaser returns the Leaser of a term, which has told the node of the stored jobs.
-func NewLeaser(t *term.Term, leases *Table, classifier *admission.Classifier, timers *scheduler.Scheduler) *Leaser {
+// NewLeaser returns the Leaser of a term, which tells the node of the stored jobs once it knows which of them are leased.
+func NewLeaser(t *term.Term, parent term.Parent, leases *Table, classifier *admission.Classifier, timers *scheduler.Scheduler) *Leaser {
 	j := &Leaser{Term: t, leases: leases, classifier: classifier, timers: timers, electedAt: t.Runtime.Now()}
 	j.counter = queueCounter{leader: j, counts: map[string]*queueCount{}}
 	j.queues = map[string]*jobQueue{}
@@ -90,6 +93,7 @@ func NewLeaser(t *term.Term, leases *Table, classifier *admission.Classifier, ti
 	j.limiters = map[string]*limiter{}
 	j.wantedAt = map[string]time.Duration{}
 	j.listTypes()
+	j.collect(parent)
 	return j
 }
 
@@ -97,10 +101,11 @@ func NewLeaser(t *term.Term, leases *Table, classifier *admission.Classifier, ti
 func (j *Leaser) Tick(now time.Duration) {
 	j.expire(now)
 	j.reviewTypes(now)
+	j.reviewLimits(now)
 }
 
-// Withdraw tells the node that the shard has no more jobs for it, at the end of the term.
-func (j *Leaser) Withdraw() {
+// withdraw tells the node that the shard has no more jobs for it, at the end of the term.
+func (j *Leaser) withdraw() {
 	j.setOverflowed(false)
 	for _, jobType := range slices.Sorted(maps.Keys(j.queues)) {
 		j.Node.Supply(j.ID, jobType, false, 0)
@@ -133,17 +138,17 @@ func (j *Leaser) offer(jobType string, position shard.JobPosition) {
 
 // supply tells the node of a queue's jobs, and of their highest priority.
 func (j *Leaser) supply(jobType string, q *jobQueue) {
-	if !q.withheld {
+	if j.settled && !q.withheld {
 		q.priority = q.from.Priority
 		j.Node.Supply(j.ID, jobType, true, q.priority)
 	}
 }
 
-// Committed brings the leases up to date with a commit, and the leader's queues too. j is nil on a follower.
-func (t *Table) Committed(changes []shard.JobChange, j *Leaser) {
+// Committed brings the leases up to date with a log entry, and the leader's queues too. j is nil on a follower.
+func (t *Table) Committed(index uint64, changes []shard.JobChange, j *Leaser) {
 	for _, c := range changes {
-		if c.Lease != nil && !c.Stored {
-			t.noteChange(c.Position, t.runtime.Now()+time.Duration(*c.Lease)*time.Millisecond)
+		if j == nil || !j.settled {
+			t.recent.note(index, c, t.runtime.Now(), j == nil)
 		}
 		switch {
 		case c.Withheld:
@@ -163,13 +168,11 @@ func (t *Table) Committed(changes []shard.JobChange, j *Leaser) {
 	}
 }
 
-// endLease drops the lease of a job that has left a position in its queue. A lease for another position stays, because
-// a replica that has been reopened replays the failures that came before the leases that it holds.
+// endLease drops the lease of a job that has left a position in its queue. A lease for another position stays.
 func (t *Table) endLease(position shard.JobPosition, j *Leaser) {
 	if j != nil {
 		delete(j.lapsed, position.Key)
 	}
-	t.noteChange(position, 0)
 	if t.holds(position) {
 		t.remove(position.Key)
 	}
@@ -195,11 +198,14 @@ func (j *Leaser) Lease(req *wire.Lease) *wire.Reply {
 	switch {
 	case req.Permit != nil:
 		return &wire.Reply{Allowance: j.permit(req.Permit)}
-	case req.Count != "" && j.restored:
+	case req.Count != "" && j.restored && j.settled:
 		return &wire.Reply{Allowance: &wire.Allowance{Leases: uint32(j.leases.ofType[req.Count]), FirstSlot: j.Shard.Slots.First, LastSlot: j.Shard.Slots.Last}}
 	}
 	j.abandon(req.Abandoned)
 	j.shorten(req.Fetch, req.Undelivered)
+	if !j.settled && len(req.Undelivered) > 0 {
+		j.undelivered = append(j.undelivered, req)
+	}
 	for _, jobType := range req.Wanted {
 		j.want(jobType)
 	}
@@ -213,7 +219,6 @@ func (j *Leaser) Lease(req *wire.Lease) *wire.Reply {
 			reply.More = len(found.Jobs) > 0 || tooLarge || next.Priority < req.Floor()
 			reply.NextPriority = next.Priority
 			reply.Contended = j.isContended(req.Activate.Type)
-			reply.Backlog = j.Env.Now()-next.Since > backlogAfter.Milliseconds()
 		}
 	}
 	return reply
@@ -229,6 +234,10 @@ func (j *Leaser) abandon(fetches []uint64) {
 	for _, fetch := range fetches {
 		j.abandonedAt[fetch] = now
 	}
+	j.releaseAbandoned()
+}
+
+func (j *Leaser) releaseAbandoned() {
 	j.release(func(l lease) bool {
 		_, abandoned := j.abandonedAt[l.fetch]
 		return abandoned
@@ -248,7 +257,7 @@ func (j *Leaser) shorten(fetch uint64, jobs []uint64) {
 
 func (j *Leaser) onOffer(jobType string) bool {
 	q := j.queues[jobType]
-	return q != nil && !q.withheld
+	return j.settled && q != nil && !q.withheld
 }
 
 // activate leases the first free jobs of a queue, and drops the queue if none is left. tooLarge says that it stopped

@@ -1,6 +1,7 @@
 package leasing
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 //
 //  1. The leader of the shard that has the slot of a type's name owns its limit. It sees numbers, and no job.
 //  2. A node that has a poll and a source asks it for a permit, and hands out no more jobs than that allows, within PermitLife of asking.
+//     If that takes long, it keeps renewing the permit.
 //  3. The node then settles the permit. One that is never settled counts as used at its end.
 //  4. A permit counts against the rate from its grant until a second after its settlement. So no delay can bunch activations.
 //  5. It counts against maxActive until the shards of its jobs report fewer leases; see tally.go.
@@ -29,6 +31,8 @@ const (
 	smoothOver = 100 * time.Millisecond
 	// Nodes that are refused come back in a line, askApart from each other, and none after more than mostWait.
 	askApart, mostWait = 10 * time.Millisecond, time.Second
+	// idleLimitFor is far longer than a permit counts.
+	idleLimitFor = time.Minute
 )
 
 // A limiter enforces the limit of one job type.
@@ -61,6 +65,16 @@ func (ps *permits) add(p permit) {
 	ps.jobs += p.jobs
 }
 
+// take removes a permit, and returns its jobs, or zero if it is not there.
+func (ps *permits) take(id uint64) (jobs int) {
+	if at := slices.IndexFunc(ps.all, func(p permit) bool { return p.id == id }); at >= 0 {
+		jobs = ps.all[at].jobs
+		ps.all = slices.Delete(ps.all, at, at+1)
+		ps.jobs -= jobs
+	}
+	return jobs
+}
+
 // takeEnded returns how many jobs the permits had that are over.
 func (ps *permits) takeEnded(now time.Duration) (jobs int) {
 	for ; len(ps.all) > 0 && ps.all[0].until <= now; ps.all = ps.all[1:] {
@@ -86,6 +100,9 @@ func (j *Leaser) permit(req *wire.Permit) *wire.Allowance {
 		j.limiters[req.Type] = l
 	}
 	l.advance(limit, now)
+	if req.Renew {
+		return l.renew(req.Id, now)
+	}
 	if req.Wanted == 0 {
 		l.settle(req, now)
 		return nil
@@ -97,11 +114,29 @@ func retryAfter(wait time.Duration) *wire.Allowance {
 	return &wire.Allowance{RetryAfter: uint32(min(wait, mostWait).Milliseconds()) + 1}
 }
 
-func (l *limiter) advance(limit *api.JobLimit, now time.Duration) {
-	if limit != l.limit {
-		l.limit = limit
-		l.active.forget(limit.MaxActive > 0) // There may have been a time without a limit.
+// reviewLimits forgets the limits that are gone, and the idle ones that have no counts. Counts are kept however long a
+// type is idle, because they could not be made again while any shard is down.
+func (j *Leaser) reviewLimits(now time.Duration) {
+	maps.DeleteFunc(j.limiters, func(jobType string, l *limiter) bool {
+		limit := j.Node.JobLimit(jobType)
+		l.follow(limit)
+		return limit.GetMaxActive() == 0 && now-l.asOf > idleLimitFor
+	})
+}
+
+// follow takes the type's present limit, which may be nil.
+func (l *limiter) follow(limit *api.JobLimit) {
+	switch counts := limit.GetMaxActive() > 0; {
+	case counts != (l.limit.GetMaxActive() > 0):
+		l.active.forget(counts)
+	case limit != l.limit:
+		l.active.makeDue() // This node may have missed a moment without the limit.
 	}
+	l.limit = limit
+}
+
+func (l *limiter) advance(limit *api.JobLimit, now time.Duration) {
+	l.follow(limit)
 	rate := float64(limit.PerSecond)
 	l.tokens = min(l.tokens+rate*(now-l.asOf).Seconds(), 1+rate*smoothOver.Seconds())
 	l.asOf = now
@@ -112,15 +147,20 @@ func (l *limiter) advance(limit *api.JobLimit, now time.Duration) {
 	}
 }
 
+func (l *limiter) renew(id uint64, now time.Duration) *wire.Allowance {
+	granted := l.open.take(id)
+	if granted > 0 {
+		l.open.add(permit{id, granted, now + permitCounts})
+	}
+	return &wire.Allowance{Granted: uint32(granted)}
+}
+
 func (l *limiter) settle(req *wire.Permit, now time.Duration) {
-	at := slices.IndexFunc(l.open.all, func(p permit) bool { return p.id == req.Id })
-	if at < 0 {
+	granted := l.open.take(req.Id)
+	if granted == 0 {
 		return
 	}
-	granted := l.open.all[at].jobs
 	used := len(req.Slots)
-	l.open.all = slices.Delete(l.open.all, at, at+1)
-	l.open.jobs -= granted
 	l.tokens += float64(granted - used)
 	l.used.add(permit{jobs: used, until: now + rateWindow})
 	for _, slot := range req.Slots {

@@ -65,3 +65,40 @@ func TestOnlyAShardsCountMakesRoomUnderMaxActive(t *testing.T) {
 	r.answerCount(1, true) // This was counted before the three were leased.
 	require.EqualValues(t, 1, r.askPermit(4))
 }
+
+func TestARenewedPermitCountsForAsLongAsItIsRenewed(t *testing.T) {
+	r := newRig(t)
+	r.limit = &api.JobLimit{PerSecond: 1}
+	r.clock.Advance(4 * time.Second)
+	require.EqualValues(t, 1, r.askPermit(1))
+	renew := func() uint32 { return r.leaser.permit(&wire.Permit{Type: "call", Id: 1, Renew: true}).Granted }
+	for range 10 {
+		r.clock.Advance(PermitLife)
+		require.EqualValues(t, 1, renew())
+		require.Zero(t, r.askPermit(2))
+	}
+	r.clock.Advance(permitCounts)
+	require.Zero(t, renew())
+}
+
+func TestCountsLastForAsLongAsTheTypeHasMaxActive(t *testing.T) {
+	r := newRig(t)
+	r.limit = &api.JobLimit{MaxActive: 5}
+	r.clock.Advance(4 * time.Second)
+	r.askPermit(1)
+	r.answerCount(2, true)
+	mustGrant := func(limit *api.JobLimit, jobs uint32) {
+		r.limit = limit
+		r.clock.Advance(time.Hour)
+		r.leaser.Tick(r.clock.Now())
+		require.Equal(t, jobs, r.askPermit(2))
+		r.settlePermit(2, 0)
+		r.answerCount(0, false) // The shard is down.
+	}
+	mustGrant(r.limit, 3)
+	mustGrant(&api.JobLimit{MaxActive: 5}, 3)
+	mustGrant(&api.JobLimit{MaxActive: 9}, 7)
+	r.limit = nil
+	r.leaser.Tick(r.clock.Now())
+	mustGrant(&api.JobLimit{MaxActive: 9}, 0)
+}

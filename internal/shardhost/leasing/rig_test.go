@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/shardhost/admission"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
@@ -40,6 +41,10 @@ type rig struct {
 	// limit is that of every job type, and counts has the calls of CountLeases that await their answers.
 	limit  *api.JobLimit
 	counts []func(int, bool)
+	// index is that of the last entry, collected ends the wait for leases, and left is what the last term has left.
+	index     uint64
+	collected func([]*wire.PassedLeases)
+	left      term.Bequest
 }
 
 func newRig(t testing.TB) *rig {
@@ -60,14 +65,35 @@ func (r *rig) open() {
 	r.shard, err = shard.Open(r.rows, shard.Config{Slots: r.Owner(0)})
 	require.NoError(r.t, err)
 	r.leases = NewTable(r.clock)
+	r.lead()
+	r.settle(nil)
+}
+
+// lead begins a term, which then waits for the leases of earlier ones.
+func (r *rig) lead() {
+	r.index++
 	leader := &term.Term{Replica: &term.Replica{Node: r, Runtime: r.clock, Env: r, Loop: r.clock, Shard: r.shard}}
-	r.leaser = NewLeaser(leader, r.leases, &admission.Classifier{Replica: leader.Replica}, nil)
+	r.leaser = NewLeaser(leader, term.Parent{}, r.leases, &admission.Classifier{Replica: leader.Replica}, nil)
 }
 
 // follow ends the leader's term.
 func (r *rig) follow() {
 	r.leaser.End()
-	r.leaser.Withdraw()
+	r.leases = r.leaser.Leave()
+}
+
+// settle gives the leader all that an earlier one has left, if anything.
+func (r *rig) settle(left term.Bequest) {
+	var stretches []*wire.PassedLeases
+	for offset := uint32(0); left != nil; {
+		stretches = append(stretches, left.Stretch(r.Owner(0), offset))
+		offset = stretches[len(stretches)-1].Next
+		if offset == 0 {
+			break
+		}
+	}
+	r.collected(stretches)
+	r.clock.Advance(0)
 }
 
 func (r *rig) log(cmd *record.Command) {
@@ -87,7 +113,10 @@ func (r *rig) commit() {
 	r.commitChanges(r.shard.Commit().Jobs)
 }
 
-func (r *rig) commitChanges(changes []shard.JobChange) { r.leases.Committed(changes, r.leaser) }
+func (r *rig) commitChanges(changes []shard.JobChange) {
+	r.index++
+	r.leases.Committed(r.index, changes, r.leaser)
+}
 
 // deploy logs a version of a process, and returns its key. The first is 1.
 func (r *rig) deploy(processID, sketch string) uint64 {
@@ -133,3 +162,8 @@ func (r *rig) Supply(_ uint64, jobType string, available bool, _ int32) {
 func (r *rig) CountLeases(_ keys.Range, _ string, done func(int, bool)) {
 	r.counts = append(r.counts, done)
 }
+
+func (r *rig) Index() uint64                                               { return r.index }
+func (r *rig) CollectLeases(_ term.Claim, done func([]*wire.PassedLeases)) { r.collected = done }
+func (*rig) SettleLeases(term.Claim)                                       {}
+func (r *rig) LeaveLeases(_ term.Claim, left term.Bequest)                 { r.left = left }

@@ -45,12 +45,10 @@ type Table struct {
 	// ofType and ofProcess count them.
 	ofType    map[string]int
 	ofProcess map[uint64]int
-	// changedUnheld has the new ends of leases that were not in the table; see noteChange.
-	changedUnheld map[shard.JobPosition]time.Duration
+	// recent is kept until the replica leads and has the leases of earlier leaders.
+	recent recentChanges
 	// lines has those of the leased jobs that are not in the zero line.
 	lines map[uint64]shard.JobLine
-	// sawMove says that the priority of a job without a lease in the table has changed at some time.
-	sawMove bool
 }
 
 // A packedLease is small, and has no pointers for the collector to follow. Slow workers can hold very many.
@@ -75,7 +73,7 @@ func NewTable(runtime loop.Runtime) *Table {
 	return &Table{
 		runtime: runtime,
 		byJob:   map[uint64]packedLease{}, terms: map[uint64]*sharedTerms{}, numbers: map[leaseTerms]uint64{},
-		ofType: map[string]int{}, ofProcess: map[uint64]int{}, changedUnheld: map[shard.JobPosition]time.Duration{},
+		ofType: map[string]int{}, ofProcess: map[uint64]int{},
 		lines: map[uint64]shard.JobLine{},
 	}
 }
@@ -133,8 +131,6 @@ func (t *Table) put(l lease) {
 func (t *Table) move(to shard.JobPosition) {
 	if t.holds(to) {
 		t.lines[to.Key] = to.JobLine
-	} else {
-		t.sawMove = true
 	}
 }
 
@@ -153,17 +149,6 @@ func (t *Table) remove(job uint64) {
 		delete(t.terms, p.terms)
 		delete(t.numbers, terms.leaseTerms)
 	}
-}
-
-// Clear forgets all leases.
-func (t *Table) Clear() {
-	clear(t.byJob)
-	clear(t.lines)
-	clear(t.terms)
-	clear(t.numbers)
-	clear(t.ofType)
-	clear(t.ofProcess)
-	clear(t.changedUnheld)
 }
 
 // admits reports whether one more job may be leased.

@@ -52,6 +52,13 @@ func (ts *tallies) forget(needed bool) {
 	}
 }
 
+// makeDue has every shard counted at the next occasion. Its bound holds until it answers.
+func (ts *tallies) makeDue() {
+	for _, t := range ts.all {
+		t.countedAt = -recountEvery
+	}
+}
+
 func (ts *tallies) add(slot uint32) {
 	if at, _ := slices.BinarySearchFunc(ts.all, slot, func(t *tally, slot uint32) int { return cmp.Compare(t.slots.Last, slot) }); at < len(ts.all) {
 		ts.raise(ts.all[at], 1)

@@ -73,7 +73,6 @@ func (j *Leaser) reviewTypes(now time.Duration) {
 	}
 	j.nextReview = now + wantedFor/4
 	maps.DeleteFunc(j.wantedAt, func(_ string, at time.Duration) bool { return now-at > wantedFor })
-	maps.DeleteFunc(j.limiters, func(_ string, l *limiter) bool { return now-l.asOf > wantedFor })
 	if j.overflowed && len(j.queues) < maxUnwanted/2 {
 		j.listTypes()
 	}

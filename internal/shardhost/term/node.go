@@ -4,6 +4,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 // A Node is what a shard's host needs of the node around it. Its methods are safe on any loop.
@@ -44,6 +45,34 @@ type Node interface {
 	JobLimit(jobType string) *api.JobLimit
 	// CountLeases asks the shard that has some slots how many jobs of a type workers hold. done may run on any loop.
 	CountLeases(slots keys.Range, jobType string, done func(leases int, counted bool))
+	// CollectLeases begins a term. It fetches the leases of the last leader that had any to give. done may run on any loop.
+	CollectLeases(claim Claim, done func([]*wire.PassedLeases))
+	// SettleLeases says that the term has taken them, so that those of earlier terms are void.
+	SettleLeases(claim Claim)
+	// LeaveLeases ends the term. left is nil unless it has settled.
+	LeaveLeases(claim Claim, left Bequest)
+}
+
+// A Claim is a term's right to the leases of its shard.
+type Claim struct {
+	Shard uint64
+	Slots keys.Range
+	// Term is the index of the term's first entry, which orders the terms of a shard and of its parent.
+	Term   uint64
+	Parent Parent
+}
+
+// A Parent is the shard that a move has replaced by this one. Nodes held it, and is empty if that was long ago.
+type Parent struct {
+	ID    uint64
+	Nodes []uint64
+}
+
+// A Bequest is the leases that a term has left. It never changes, and is safe on any loop.
+type Bequest interface {
+	Len() int
+	// Stretch returns as many of those in some slots as fit a message.
+	Stretch(slots keys.Range, offset uint32) *wire.PassedLeases
 }
 
 // An Outcome is the result of one attempt to deliver an envelope.

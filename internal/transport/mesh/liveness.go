@@ -45,6 +45,12 @@ func (m *Mesh) Suspect(node uint64) bool {
 	return r.refused.Load() || now-since > suspectAfter
 }
 
+// Refuses reports whether a node has refused the latest connection, so that its process has ended.
+func (m *Mesh) Refuses(node uint64) bool {
+	r := m.remote(node)
+	return r != nil && r.refused.Load()
+}
+
 // Unanswered returns for how long a node has owed an acknowledgement.
 func (m *Mesh) Unanswered(node uint64) time.Duration {
 	if r := m.remote(node); r != nil {

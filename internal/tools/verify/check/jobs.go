@@ -36,7 +36,7 @@ func leasesAreExclusive(h *history, t *tally) {
 			for _, b := range leases[i+1:] {
 				from := min(a.Sent, b.Sent)
 				until := max(a.Done, b.Done)
-				if h.mayHaveFailed(a, from, until) || h.mayHaveChangedLeader(a.Instance, from, until) {
+				if h.mayHaveFailed(a, from, until) || h.mayHaveLostLeases(a.Instance, from, until) {
 					continue
 				}
 				t.expect(until >= from.Add(a.Timeout-h.Run.Skew-rounding), until, "job %d of instance %d, leased for %s, was handed out by %s and by %s",
@@ -82,7 +82,7 @@ func formerTokensAreRefused(h *history, t *tally) {
 func (h *history) tokenMayBeReplaced(r *request, by record.Time) bool {
 	return r.LeaseToken != "" && slices.ContainsFunc(h.Leases, func(l *record.Lease) bool {
 		return l.Job == r.Target && l.Token == r.LeaseToken &&
-			(by >= l.Sent.Add(l.Timeout-h.Run.Skew-rounding) || h.mayHaveChangedLeader(l.Instance, l.Sent, by))
+			(by >= l.Sent.Add(l.Timeout-h.Run.Skew-rounding) || h.mayHaveLostLeases(l.Instance, l.Sent, by))
 	})
 }
 
@@ -99,7 +99,7 @@ func backOffsAreKept(h *history, t *tally) {
 	for _, in := range h.instances {
 		for _, s := range where(in.steps, func(s *step) bool { return s.Type == record.JobBackOffStarted }) {
 			for _, lease := range in.leases {
-				if lease.Job == s.Key && lease.Sent > s.by && !h.mayHaveChangedLeader(in.Key, s.after, lease.Done) {
+				if lease.Job == s.Key && lease.Sent > s.by && !h.mayHaveLostLeases(in.Key, s.after, lease.Done) {
 					t.expect(lease.Done.Add(h.slack) >= s.DueAt, lease.Done, "job %d was handed out by %s, after %s until %s", s.Key, &lease.Exchange, s, s.DueAt)
 				}
 			}
@@ -107,20 +107,16 @@ func backOffsAreKept(h *history, t *tally) {
 	}
 }
 
-// mayHaveChangedLeader counts any change that a node reported, since leaders also
-// move to balance load. As an election can end with the same leader, it also counts
-// a fault on the shard's replicas, unless that left the leader its majority.
-func (h *history) mayHaveChangedLeader(key record.Key, from, until record.Time) bool {
+// mayHaveLostLeases reports whether a fault can have ended the term of a shard's leader, and kept it from passing its leases
+// on. A new leader alone excuses nothing, whether it comes from balancing, a split, a move or a planned stop.
+func (h *history) mayHaveLostLeases(key record.Key, from, until record.Time) bool {
 	const reportingLag = 2 * time.Second
 	holdsKey := func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey }
 	since := from.Add(-deadline)
 	harmed := slices.ContainsFunc(h.faultsBetween(since, until), func(f *record.Fault) bool {
-		return f.Kind.Measured() || h.live.holds(slices.Concat(f.Nodes, f.Peers), key, since, until)
+		return f.Kind.Measured() || !f.Planned && h.live.holds(slices.Concat(f.Nodes, f.Peers), key, since, until)
 	})
-	if !harmed {
-		return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), holdsKey)
-	}
-	return h.leaderMoved(since, until.Add(reportingLag), holdsKey) || !h.live.keptMajority(h.leaderAt(since, holdsKey), key, since, until)
+	return harmed && (h.leaderMoved(since, until.Add(reportingLag), holdsKey) || !h.live.keptMajority(h.leaderAt(since, holdsKey), key, since, until))
 }
 
 // leaderAt returns the address last reported for a matching shard's leader, if any.
