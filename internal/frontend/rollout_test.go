@@ -53,7 +53,10 @@ func TestARefusalConfirmsNoRollout(t *testing.T) {
 		})
 		var endedAt time.Duration
 		var behind []uint64
-		f.AwaitLossRepair(0, router.Timeout, func(shards []uint64) { endedAt, behind = clock.Now(), shards })
+		f.AwaitLossRepair(0, router.Timeout, func(shards []uint64) {
+			endedAt = clock.Now()
+			behind = shards
+		})
 		clock.Advance(2 * router.Timeout)
 
 		require.GreaterOrEqual(t, endedAt, min(refuseFor, router.Timeout))

@@ -25,7 +25,10 @@ func TestMarksThatCollideStopNoShard(t *testing.T) {
 			}
 			req := copyFor(to)
 			p := req.GetPublish()
-			p.Record, p.Input, p.Taking, p.SameId = mark(), mark(), mark(), []uint64{mark()}
+			p.Record = mark()
+			p.Input = mark()
+			p.Taking = mark()
+			p.SameId = []uint64{mark()}
 			c.must(fmt.Sprint(n), "", req)
 			c.settle()
 		}
@@ -44,7 +47,8 @@ func TestARecordWithTheMarkOfItsInputDoesNotHideThatInput(t *testing.T) {
 		// No version gives an instance both.
 		v := int32(version + 1)
 		req := copyFor(&api.Receiver{ProcessId: "p", ElementId: "take", Connector: digests["take"], SinceVersion: v, UntilVersion: v})
-		req.GetPublish().Input, req.GetPublish().Record = 7, record
+		req.GetPublish().Input = 7
+		req.GetPublish().Record = record
 		c.must(fmt.Sprint(version), "", req)
 		c.settle()
 		require.Len(t, c.messagesTakenBy(key), 1)

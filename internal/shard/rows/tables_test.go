@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Two families under one byte would have two types of value, and a reader of one would halt on the other.
-func TestNoTwoFamiliesOfRowsShareTheirByte(t *testing.T) {
+// Two kinds of row under one byte would have two types of value, and a reader of one would halt on the other.
+func TestNoTwoKindsOfRowShareTheirByte(t *testing.T) {
 	source, err := os.ReadFile("tables.go")
 	require.NoError(t, err)
 	names := map[string]string{}
