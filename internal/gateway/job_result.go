@@ -27,6 +27,7 @@ func (c *check) verdict(v *api.TaskVerdict) {
 	if v.Corrections.SizeVT() == 0 {
 		v.Corrections = nil
 	} else {
+		v.Corrections.UserTaskKey = 0 // The job names the task.
 		c.taskAttributes(v.Corrections)
 	}
 }

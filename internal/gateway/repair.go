@@ -29,8 +29,19 @@ func (c *check) modify(m *api.Modify) {
 func (c *check) migrate(m *api.Migrate) {
 	c.key("instance key", m.InstanceKey)
 	c.key("target process definition key", m.DefinitionKey)
-	c.count("mapping instruction", len(m.Mappings))
-	for _, mapping := range m.Mappings {
+	c.mappings(m.Mappings)
+}
+
+func (c *check) proposeMigration(p *api.ProposeMigration) {
+	c.key("source process definition key", p.SourceKey)
+	c.key("target process definition key", p.TargetKey)
+	c.mappings(p.Chosen)
+	c.names("id of an element whose candidates are wanted", p.CandidatesFor)
+}
+
+func (c *check) mappings(mappings []*api.ElementMapping) {
+	c.count("mapping instruction", len(mappings))
+	for _, mapping := range mappings {
 		c.required("source element id", mapping.SourceId)
 		c.optional("target element id", mapping.TargetId)
 	}

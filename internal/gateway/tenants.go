@@ -24,6 +24,7 @@ func (c *check) saveTenant(op *api.SaveTenant) {
 	c.tenantID(op.Tenant.GetId())
 	if op.OnlyQuota {
 		op.Exists = true
+		op.Tenant = &api.Tenant{Id: op.Tenant.GetId(), Quota: op.Tenant.GetQuota()}
 	} else {
 		c.tenant(op.Tenant)
 	}

@@ -33,6 +33,7 @@ func (c *check) search(s *api.Search) {
 	s.Limit = min(cmp.Or(s.Limit, DefaultItems), MaxItems)
 	c.minPosition(s.MinPosition)
 	c.minPosition(s.AsOf)
+	c.minPosition(s.From.GetFirstPosition())
 	c.gaps(s.From.GetGaps())
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)
@@ -146,6 +147,7 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	if api.FiltersVariables(condition.Field) {
 		c.required("name of a variable to filter by", condition.Variable)
 	}
+	c.optional("name of a variable to filter by", condition.Variable)
 	switch condition.Operator {
 	case api.Condition_IN, api.Condition_NOT_IN, api.Condition_PRESENT, api.Condition_ABSENT:
 	case api.Condition_LIKE, api.Condition_ABOVE, api.Condition_AT_LEAST, api.Condition_BELOW, api.Condition_AT_MOST:
@@ -202,6 +204,7 @@ func (c *check) gaps(gaps []*api.Gap) {
 	}
 	for _, gap := range gaps {
 		c.slots("cursor", &api.Progress{FirstSlot: gap.FirstSlot, LastSlot: gap.LastSlot})
+		c.minPosition(gap.From.GetFirstPosition())
 	}
 }
 
