@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 )
 
@@ -115,7 +116,7 @@ func (c *cluster) log(n *localcluster.Node) []byte {
 func (c *cluster) checkLogs() {
 	for _, n := range c.Nodes {
 		log := c.log(n)
-		for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
+		for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: ", bookkeeping.Message} {
 			if at := bytes.Index(log, []byte(sign)); at >= 0 {
 				c.t.Errorf("%s: %.6000s", n.Name, log[at:])
 			}

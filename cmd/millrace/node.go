@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/node"
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/transport/clock"
 )
@@ -60,6 +61,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 			}
 			defer flush()
 			c.Logger = logger
+			bookkeeping.LogTo(logger)
 			return node.Run(cmd.Context(), c)
 		},
 	}

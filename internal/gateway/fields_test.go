@@ -56,7 +56,8 @@ func (p fieldPath) holder(req *api.Request) protoreflect.Message {
 }
 
 func (p fieldPath) set(req *api.Request, value func(protoreflect.FieldDescriptor) protoreflect.Value) {
-	switch m, f := p.holder(req), p.leaf(); {
+	m := p.holder(req)
+	switch f := p.leaf(); {
 	case f.IsMap():
 		m.Mutable(f).Map().Set(value(f.MapKey()).MapKey(), value(f.MapValue()))
 	case f.Message() != nil:

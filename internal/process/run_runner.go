@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -395,8 +396,11 @@ func (r *Runner) checkStep() {
 		broken = "paths are yet to begin, but the run has ended"
 	case inst.State == api.State_ACTIVE && inst.root.children <= 0 && !inst.paused() && !inst.Suspended() && inst.resumedAt == 0:
 		broken = "the instance is active with nothing to do"
-	case inst.localBytes < 0 || inst.incidents < 0 || inst.pending < 0:
+	case inst.incidents < 0 || inst.pending < 0:
 		broken = "a counter is negative"
+	case inst.localBytes < 0: // It only bounds the instance, and a replay must arrive at the same number.
+		bookkeeping.Broken("instance %d counts %d local bytes at version %d", inst.Key, inst.localBytes, inst.Version)
+		return
 	default:
 		return
 	}

@@ -203,7 +203,7 @@ func (inst *Instance) Memory() int {
 func (inst *Instance) sizeWith(rootBytes int) int {
 	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
 	const pageSize = 250
-	data := rootBytes + inst.localBytes + inst.incidentBytes + inst.backlog.bytes
+	data := max(0, rootBytes+inst.localBytes+inst.incidentBytes+inst.backlog.bytes)
 	if p := inst.paging; p != nil {
 		data = min(data, p.arrivedBytes) + len(p.pages)*pageSize
 	}

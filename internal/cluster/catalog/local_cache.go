@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/errors/oserror"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -210,7 +211,7 @@ func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
 // publish makes durable changes visible, in order of version, and tells the watchers.
 func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 	if version := c.Map().Version(); after < version {
-		panic(fmt.Sprintf("catalog: publishing the changes after version %d again, at version %d", after, version))
+		bookkeeping.Broken("catalog: publishing the changes after version %d again, at version %d", after, version)
 	}
 	if after != c.Map().Version() {
 		// The saving of earlier changes has failed, and is being retried.

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -337,7 +338,8 @@ const (
 
 func tally(own uint64, others []uint64, replicas int) verdict {
 	if len(others) >= replicas {
-		panic(fmt.Sprintf("replica: %d others have reported in a group of %d", len(others), replicas))
+		bookkeeping.Broken("replica: %d others have reported in a group of %d", len(others), replicas)
+		return tooFewDigests
 	}
 	votes := map[uint64]int{own: 1}
 	most := 1

@@ -2,10 +2,10 @@
 package batches
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -239,7 +239,8 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 	for _, key := range bo.listed(limit) {
 		part := bo.load(key)
 		if part == nil {
-			panic(fmt.Sprintf("shard: the list of batch operations has the key %d, but no part", key))
+			bookkeeping.Broken("shard: the list of batch operations has the key %d, but no part", key)
+			continue
 		}
 		b := part.Batch
 		if !scope.HasBatch(b.Plan) {

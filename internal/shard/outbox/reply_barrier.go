@@ -1,10 +1,9 @@
 package outbox
 
 import (
-	"fmt"
-
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/platform/reuse"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -157,7 +156,8 @@ func (ht *ReplyBarriers) Remove(names []uint64) {
 	for _, name := range names {
 		h := ht.Change(name)
 		if h.Parts == 0 {
-			panic(fmt.Sprintf("shard: the hold %#x in slot %d loses a part that it does not have", name, SlotOfBarrier(name)))
+			bookkeeping.Broken("shard: the reply barrier %#x in slot %d loses a part that it does not have", name, SlotOfBarrier(name))
+			continue
 		}
 		h.Parts--
 	}

@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -53,6 +54,6 @@ func (tq *Queues) DryRun(instance, wait uint64, goOn func(work int) bool) {
 	}
 	tq.Instances.Evict(instance)
 	// A step that panics is left to the real firing, which says what to do.
-	defer func() { _ = recover() }()
+	defer bookkeeping.Survive("the dry run of a timer")
 	process.DryRunTimer(i.Instance, i.Wait(wait), goOn)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -162,7 +163,7 @@ func (g *Gate) reserve(process, definition uint64, command []byte) (release func
 // preview returns a start's first timers, and what it has cost to find them.
 func preview(model *bpmn.Process, command []byte, wall int64) (timers []process.PreviewedTimer, work int) {
 	// A start that panics is left to the apply loop, which halts only its shard and says what to do.
-	defer func() { _ = recover() }()
+	defer bookkeeping.Survive("the preview of a start")
 	var cmd record.Command
 	size := len(command)
 	if cmd.UnmarshalVT(command) == nil && cmd.Request.GetStart() != nil {

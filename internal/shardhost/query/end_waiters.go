@@ -1,11 +1,11 @@
 package query
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -98,7 +98,8 @@ func (e *endWaiters) release(key uint64, which func(endWaiter) bool, answer func
 		}
 	}
 	if e.count < 0 {
-		panic(fmt.Sprintf("shard %d: %d callers wait for instances to end, after those of instance %d left", e.ID, e.count, key))
+		bookkeeping.Broken("shard %d: %d callers wait for instances to end, after those of instance %d left", e.ID, e.count, key)
+		e.count = 0
 	}
 	e.waiting[key] = staying
 	if staying == nil {

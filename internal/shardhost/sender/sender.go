@@ -5,11 +5,11 @@
 package sender
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/bookkeeping"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -369,8 +369,10 @@ func (s *Sender) release(sent inFlightEnvelope) {
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.waiting -= sent.waiting
 	if dest := sent.destination; dest.load < 0 || dest.waiting < 0 {
-		panic(fmt.Sprintf("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d waiting",
-			s.ID, sent.Serial, dest.slots.First, dest.load, dest.waiting))
+		bookkeeping.Broken("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d waiting",
+			s.ID, sent.Serial, dest.slots.First, dest.load, dest.waiting)
+		dest.load = max(0, dest.load)
+		dest.waiting = max(0, dest.waiting)
 	}
 }
 
