@@ -8,11 +8,17 @@ import (
 const (
 	// ReportTTL is how long a node's report of its stage is believed.
 	ReportTTL = 500 * time.Millisecond
-	// StallTimeout is how long a node may make no progress before the move is abandoned.
+	// StallTimeout is how long a node that is in touch may make no progress before the move is abandoned.
 	StallTimeout = 10 * time.Second
-	// moveTimeout is how long one leader waits for nodes that do make progress.
-	moveTimeout = time.Hour
+	// LongestExtraTimeout is as long as a cluster waits for a silent node by default.
+	LongestExtraTimeout = 5 * time.Minute
+	// sealTimeout is how long one leader waits for the seal to become possible while no node is copying.
+	sealTimeout = time.Hour
 )
+
+// ExtraTimeout returns how much longer than usual a copy waits for a silent node, given how long it has taken so far. Giving
+// up would waste that time. So a small copy is given up soon, and a large one outlasts a pause, a cut or a reboot.
+func ExtraTimeout(copied time.Duration) time.Duration { return min(2*copied, LongestExtraTimeout) }
 
 // An Action is what the parent's leader is to do.
 type Action int
@@ -57,6 +63,16 @@ type Coordinator struct {
 	reports map[uint64]report
 	// stalls counts the reports of Stalled in this term.
 	stalls uint64
+	// copying outlasts the term.
+	copying copyTime
+}
+
+// copyTime is for how long some node has been copying, and when that was last reported.
+type copyTime struct{ total, lastAt time.Duration }
+
+// OnCopying is called for each report of Copying, also while the replica does not lead.
+func (c *Coordinator) OnCopying(now time.Duration) {
+	c.copying = copyTime{c.copying.total + min(now-c.copying.lastAt, ReportTTL), now}
 }
 
 // A Round is the time from a leader's election, or from a report of Stalled, until the next.
@@ -73,6 +89,8 @@ type report struct {
 	stage Stage
 	// heardAt is when the node last reported, and progressAt when it last reported anything but Stalled.
 	heardAt, progressAt time.Duration
+	// excused is the part of the time since progressAt for which it was silent.
+	excused time.Duration
 }
 
 // OnReport records a participant's stage, given the round of the latest request that the participant has had.
@@ -87,9 +105,15 @@ func (c *Coordinator) OnReport(now time.Duration, term, from uint64, stage Stage
 	latest := report{stage: stage, heardAt: now, progressAt: now}
 	if stage == Stalled {
 		latest.progressAt = c.reports[from].progressAt
+		latest.excused = c.silence(now, c.reports[from])
 		c.stalls++
 	}
 	c.reports[from] = latest
+}
+
+// silence returns for how long a node has said nothing since its last progress, as far as the copy is worth waiting for.
+func (c *Coordinator) silence(now time.Duration, r report) time.Duration {
+	return min(r.excused+max(0, now-max(c.since, r.heardAt)-ReportTTL), ExtraTimeout(c.copying.total))
 }
 
 // Tick is called while the replica leads and the move is undecided. It returns the next action,
@@ -99,7 +123,7 @@ func (c *Coordinator) Tick(now time.Duration, term uint64, participants []uint64
 		panic(fmt.Sprintf("handoff: a coordinator that was %v in term %d leads term %d", c.state, c.term, term))
 	}
 	if term > c.term {
-		*c = Coordinator{state: watching, term: term, since: now, reports: map[uint64]report{}}
+		*c = Coordinator{state: watching, term: term, since: now, reports: map[uint64]report{}, copying: c.copying}
 	}
 	if c.state == proposed {
 		return Wait, nil
@@ -107,7 +131,7 @@ func (c *Coordinator) Tick(now time.Duration, term uint64, participants []uint64
 	slowest := Ready
 	for _, node := range participants {
 		report := c.reports[node]
-		if now-max(c.since, report.progressAt) > StallTimeout {
+		if now-max(c.since, report.progressAt) > StallTimeout+c.silence(now, report) {
 			stalled = append(stalled, node)
 		}
 		if now-report.heardAt > ReportTTL {
@@ -118,7 +142,7 @@ func (c *Coordinator) Tick(now time.Duration, term uint64, participants []uint64
 	switch {
 	case slowest == Ready && maySeal:
 		return Seal, stalled
-	case now-c.since > moveTimeout || len(stalled) > 0:
+	case now-max(c.since, c.copying.lastAt) > sealTimeout || len(stalled) > 0:
 		return Abandon, stalled
 	case slowest == Current:
 		return RequestCheckpoints, stalled

@@ -63,6 +63,19 @@ func (w *world) step(t *testing.T, words []string) (answer string) {
 		stages := map[string]Stage{"stalled": Stalled, "copying": Copying, "current": Current, "ready": Ready}
 		require.Contains(t, stages, words[2])
 		w.coordinator.OnReport(w.now, w.term, number(1), stages[words[2]], w.coordinator.Round())
+	case "copy-for", "stall-for":
+		d, err := time.ParseDuration(words[1])
+		require.NoError(t, err)
+		for end := w.now + d; w.now < end; {
+			w.now += ReportTTL
+			stage := Stalled
+			if words[0] == "copy-for" {
+				stage = Copying
+				w.coordinator.OnCopying(w.now)
+			}
+			w.coordinator.OnReport(w.now, w.term, 1, Ready, w.coordinator.Round())
+			w.coordinator.OnReport(w.now, w.term, 2, stage, w.coordinator.Round())
+		}
 	case "send-ready":
 		w.delayed = w.coordinator.Round()
 	case "deliver-ready":

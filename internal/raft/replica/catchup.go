@@ -62,7 +62,7 @@ func (r *Replica) retainForLagging(index uint64) uint64 {
 	if r.slow.follow(r.replicated, r.durable.Index, now) < stalledAfter {
 		index = min(index, r.replicated)
 	}
-	return r.observers.retain(index, now)
+	return r.retainForObservers(index, now)
 }
 
 // roomBesideLog returns by how much the disk's room exceeds the log.

@@ -48,13 +48,13 @@ type common struct {
 	verifying loop.Loop
 	readers   *readers
 
-	checkpointBytes atomic.Int64
-	load            nodeLoad
-	spare           loop.SpareTime
-	loads           laneLoads
-	agreed          agreedClock
-	space           freeSpace
-	paces           transferPaces
+	checkpointBytes             atomic.Int64
+	load                        nodeLoad
+	spare, moveTime, repairTime loop.SpareTime
+	loads                       laneLoads
+	agreed                      agreedClock
+	space                       freeSpace
+	paces                       transferPaces
 	// noRoom is set when a snapshot does not fit.
 	noRoom          roomBackoff
 	snapshotRepeats atomic.Uint64
@@ -74,8 +74,9 @@ func NewHosts(count lane.Count, stripe func(group uint64) lane.Stripe, configs [
 	}
 	hs.readers = newReaders(runtime)
 	hs.load.runtime = runtime
-	hs.spare.Runtime = runtime
-	hs.spare.Cores = control.Cores
+	hs.spare = loop.SpareTime{Runtime: runtime, Cores: control.Cores}
+	hs.moveTime = loop.SpareTime{Runtime: runtime, Cores: control.Cores, LeastShare: moveShare}
+	hs.repairTime = loop.SpareTime{Runtime: runtime, Cores: control.Cores, LeastShare: repairShare}
 	hs.paces.bySource = map[uint64]*transferPace{}
 	for id, config := range configs {
 		hs.lanes = append(hs.lanes, newHost(hs, lane.ID(id), config))

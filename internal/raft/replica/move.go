@@ -210,6 +210,9 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	r := m.replica
 	now := r.host.Runtime.Now()
 	round := handoff.Round{Term: message.Term, Stalls: message.Stalls}
+	if message.Move == r.Move.ID && handoff.Stage(message.Stage) == handoff.Copying {
+		m.coordinator.OnCopying(now)
+	}
 	switch {
 	case message.Move != r.Move.ID:
 	case message.Unsealed:
