@@ -135,3 +135,15 @@ func TestAMessageWhoseRenewalIsRefusedIsInDoubt(t *testing.T) {
 	_, err := c.Publish(t.Context(), payment)
 	requireFailure(t, err, client.CodeUnknown, client.Unknown)
 }
+
+func TestTheNodeRenewsNothingForACallerThatHasLeft(t *testing.T) {
+	c := holding(t, 0)
+	c.pay(t)
+	state := c.openWait(t)
+	answered := make(chan *api.Response, 1)
+	hungUp := api.WithPresenceCheck(t.Context(), func(report func(bool)) { report(false) })
+	late := &api.Request{RequestId: payment.RequestID, Op: &api.Request_Publish{Publish: &api.Publish{Name: payment.Name, CorrelationKey: payment.CorrelationKey}}}
+	c.engine.Submit(hungUp, late, func(resp *api.Response) { answered <- resp })
+	require.Equal(t, api.Code_UNKNOWN, (<-answered).Code)
+	require.Equal(t, client.Active, state())
+}

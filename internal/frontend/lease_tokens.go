@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"context"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
@@ -18,7 +19,7 @@ func (f *Frontend) StoreActivation(a dispatch.Activation, deadline time.Duration
 	if a.Counted {
 		update.StoredLease = &api.StoredLease{FormerEnd: a.Job.StoredLeaseEnd, End: a.Job.Deadline, NotAfter: a.NotAfter}
 	}
-	f.write(&api.Request{RequestId: id, Op: &api.Request_UpdateJob{UpdateJob: update}}, false, deadline, func(response *api.Response) {
+	f.write(context.Background(), &api.Request{RequestId: id, Op: &api.Request_UpdateJob{UpdateJob: update}}, false, deadline, func(response *api.Response) {
 		stored := response.Code == api.Code_OK
 		f.Loop.Post(func() { done(token, stored) })
 	})

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"context"
 	"strconv"
 	"time"
 
@@ -29,7 +30,7 @@ func isPlacedByID(req *api.Request) bool {
 
 // orElsewhere wraps the callback of a write that a made-up id has placed. If that shard is down, the write goes to another
 // under a new id. It cannot be doubled, because one that may have been stored is never refused.
-func (f *Frontend) orElsewhere(req *api.Request, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+func (f *Frontend) orElsewhere(ctx context.Context, req *api.Request, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
 	req.Keep()
 	return func(response *api.Response) {
 		if response.Code != api.Code_UNAVAILABLE {
@@ -47,7 +48,7 @@ func (f *Frontend) orElsewhere(req *api.Request, deadline time.Duration, done fu
 				return
 			}
 			req.RequestId = id
-			f.write(req, false, deadline, f.orElsewhere(req, deadline, done))
+			f.write(ctx, req, false, deadline, f.orElsewhere(ctx, req, deadline, done))
 		})
 	}
 }

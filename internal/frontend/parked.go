@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -23,7 +24,7 @@ type parking struct {
 	*core
 	// load is the caller's, which parked writes count towards.
 	load  *atomic.Int64
-	write func(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response))
+	write func(ctx context.Context, req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response))
 	// unsettled has the writes that wait for the cache to settle, oldest first.
 	unsettled []*parked
 }
@@ -32,6 +33,7 @@ type parking struct {
 // request's memory before the timer for its deadline runs.
 type parked struct {
 	parking  *parking
+	ctx      context.Context
 	req      *api.Request
 	deadline time.Duration
 	weight   int64
@@ -39,9 +41,9 @@ type parked struct {
 }
 
 // park holds a write until it can go on or must be refused. It is safe on any goroutine.
-func (k *parking) park(req *api.Request, deadline time.Duration, done func(*api.Response)) {
+func (k *parking) park(ctx context.Context, req *api.Request, deadline time.Duration, done func(*api.Response)) {
 	req.Keep()
-	p := &parked{parking: k, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
+	p := &parked{parking: k, ctx: ctx, req: req, deadline: deadline, weight: weigh(req.SizeVT()), done: done}
 	if k.load.Add(p.weight) > maxLoadForStarts {
 		p.refuse(tooManyRequests(true))
 		return
@@ -72,7 +74,7 @@ func (p *parked) proceed() {
 
 func (p *parked) write(fresh bool) {
 	req, done := p.end()
-	p.parking.write(req, fresh, p.deadline, done)
+	p.parking.write(p.ctx, req, fresh, p.deadline, done)
 }
 
 func (p *parked) placeable(fresh bool) bool {

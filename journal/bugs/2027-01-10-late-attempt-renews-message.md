@@ -26,12 +26,14 @@ The router's own repeats need nothing: none follows an answered one into the log
 **Measured.** Three real nodes were paused in turn for 0.3 to 1 s, for 22 s. Messages with a time to live of 0 or 100 ms were published once or twice, and an instance was started after their expiry.
 It took the message in 0 of 1,408 cases, and in 35 of 1,411 when the same client left the second request to the node. A deliberate repeat then reached it in every case. That is one run each, and pauses of 11 s were not run again.
 
-**What remains.** A client that does not set `caller_renews` can stop waiting for a node that has not answered, and get its repeat acknowledged by another. If the first node then goes on with the request, it renews a message that has expired untaken.
-That holds for REST, for Zeebe's protocol, and for the Go client of earlier releases. It also holds for this client while the nodes still run an earlier release, where a pause of 0.1 s is now enough.
-The message is still taken only once, and none is lost.
+**Other clients.** A later independent check paused a node, gave up twelve REST publications there, and repeated them elsewhere. The node went on, and renewed all twelve.
+Such a request has the same bytes as a deliberate repeat, but its caller has gone. So the node now asks, once it knows the position, whether the caller still waits (`api.CheckPresence`), and otherwise answers 504 and renews nothing.
+A caller that is there at that moment can only repeat later, and its repeat uses the position up.
 
-No node can tell such a request from a deliberate repeat, which has the same bytes and must renew. The contract covers it in that a write without an answer may take effect, with no limit in time, and the effect of a repeat is a renewal.
-It does not say so in one place, and [the guarantees](../../docs/guarantees.md#messages) now do. Such a client avoids it by waiting for the node's answer, even a 504. A node could also skip the second request if the connection has closed. That would make it rarer but not end it, and was not built.
+Over HTTP the node polls the socket for a hang-up. Over gRPC it sends a ping, whose answer follows any reset of the call. The call's context alone would not do, since the reset may be unread behind a pause's backlog.
+Only a renewal pays for this, with one system call or one round trip. An HTTP client that shuts down its sending side before the answer gets no renewal.
+
+**What remains.** The node cannot know of an HTTP caller that has gone on while its connection looks open: behind a proxy that keeps the request alive, if the closing packet is lost, or on a system other than Linux.
 
 **Found on the way.**
 
@@ -40,7 +42,7 @@ It does not say so in one place, and [the guarantees](../../docs/guarantees.md#m
 - A renewal that names the position goes ahead even if a loop has extended the message in between. Otherwise it would be acknowledged without using the position up.
   By the code, that leaves one case between two separate calls. The first ends in doubt with its renewal under way, and the second is acknowledged without one, for such a loop or with `NoRenewal`. The first can then still renew the message, once.
 
-**Tests.** `client/late_attempts_test.go` holds back each kind of attempt. `TestARenewalThatComesTwiceRenewsOnce` and `TestARenewalThatCannotBeTimedSaysThatItRefusesARepeat` are in `internal/shard`.
+**Tests.** `client/late_attempts_test.go` holds back each kind of attempt. The checks of presence are tested in `internal/gateway/rpc/presence_test.go` and `internal/gateway/serve/hangup_linux_test.go`. `TestARenewalThatComesTwiceRenewsOnce` and `TestARenewalThatCannotBeTimedSaysThatItRefusesARepeat` are in `internal/shard`.
 The shard's test cluster now sends the second request as a node does, and no script's output has changed. `TestAFrozenNodeIsAvoidedUntilItThaws` uses a poll for the call that is not broken off.
 
 `millrace verify --nodes 3 --duration 20s` held, with seed 402419504, before the mark for leaps was added. A run with `--schedule aimed` was cut off by our own time limit before its check, and so has no verdict.

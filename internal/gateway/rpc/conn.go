@@ -61,7 +61,8 @@ type conn struct {
 	// tookCalls says that some call has reached its handler.
 	tookCalls, evicted bool
 	// awaited counts the translated calls that the backend has yet to answer.
-	awaited int
+	awaited  int
+	presence presenceChecks
 	output
 	// expiry fires at expiresAt, which is no later than any translated call must be given up. That is zero if none must.
 	expiry    *time.Timer

@@ -13,6 +13,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 const (
@@ -56,7 +57,8 @@ type reader struct {
 
 func newReader(c *conn, link net.Conn) *reader {
 	r := &reader{conn: c, in: bufio.NewReaderSize(link, unauthenticatedBufferBytes), paysForHeaders: c.asUnauthenticated}
-	r.base = memory.WithAccount(context.WithValue(context.Background(), waitBudgetKey{}, new(waitBudget)), c.account)
+	base := api.WithPresenceCheck(context.Background(), c.checkPresence)
+	r.base = memory.WithAccount(context.WithValue(base, waitBudgetKey{}, new(waitBudget)), c.account)
 	r.frames = http2.NewFramer(nil, r)
 	r.frames.SetMaxReadFrameSize(maxFrameBytes)
 	r.frames.SetReuseFrames()
@@ -192,6 +194,8 @@ func (r *reader) answerPing(f *http2.PingFrame) error {
 	if f.IsAck() {
 		if f.Data == drainPing && r.phase == draining {
 			r.takeNoMoreCalls(http2.ErrCodeNo)
+		} else if f.Data == presencePing {
+			r.confirmPresence()
 		}
 		return nil
 	}

@@ -86,7 +86,8 @@ func newHTTPConn(h *HTTP, socket *countedConn, eventLoop *eventLoop) *httpConn {
 	c.tellGoroutine = func() { notify(c.ready) }
 	c.account = h.rules.Memory.Open(func() { go c.abort() })
 	c.asUnauthenticated = h.rules.Unauthenticated.Open(func() { go c.abort() })
-	c.base = memory.WithAccount(context.Background(), c.account)
+	base := api.WithPresenceCheck(context.Background(), func(report func(bool)) { report(!socket.hasHungUp()) })
+	c.base = memory.WithAccount(base, c.account)
 	c.request = requestReader{conn: c, remoteAddress: socket.RemoteAddr().String()}
 	c.response.conn = c
 	return c

@@ -3,6 +3,7 @@ package serve
 import (
 	"math"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,9 +23,9 @@ func hasBacklog(listener *net.TCPListener) bool {
 	})
 }
 
-// holdsFor reports false for a listener that is closed.
-func holdsFor(listener *net.TCPListener, try func(fd int) bool) (ok bool) {
-	if raw, err := listener.SyscallConn(); err == nil {
+// holdsFor reports false for a socket that is closed.
+func holdsFor(socket syscall.Conn, try func(fd int) bool) (ok bool) {
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { ok = try(int(fd)) })
 	}
 	return ok
