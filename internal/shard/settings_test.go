@@ -2,11 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
 func (c *cluster) hasJournal(key uint64) bool {
@@ -70,4 +73,54 @@ func TestAnIdleShardsNewLeaderPostponesNothing(t *testing.T) {
 	c.everywhere(&record.Command{BeginsTerm: true})
 	c.now += 2 * minute
 	require.False(t, c.hasJournal(key))
+}
+
+func TestAShorterDedupWindowKeepsTheIDsOfEarlierStarts(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		c := newCluster(t)
+		c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: 10 * hour, Retention: minute}})
+		c.deploy("p", "work: serviceTask; job work\nstart -> work -> end")
+		first := c.must("a", "a", start("p", "", nil))
+		for n := range int64(20) { // That is more changes than a shard remembers one by one.
+			c.now += state.Second
+			c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: (21 - n) * minute, Retention: minute}})
+		}
+		c.now += state.Second
+		later := c.must("b", "b", start("p", "", nil))
+		for _, key := range []uint64{first, later} {
+			c.must(fmt.Sprint("cancel", key), "", cancel(key))
+			if isErased {
+				c.must(fmt.Sprint("erase", key), "", erase(key))
+			}
+		}
+		for range 9 {
+			c.now += hour
+			require.False(t, c.hasJournal(first))
+		}
+		require.Equal(t, first, c.must("a", "a", start("p", "", nil)))
+		require.NotEqual(t, later, c.must("b", "b", start("p", "", nil)), "the new window holds for later requests")
+		c.cancelAll()
+		c.mustLeaveNothing()
+	}
+}
+
+func TestAShorterRetentionKeepsAChildThatEndedEarlier(t *testing.T) {
+	c := newCluster(t)
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: 10 * hour}})
+	c.deploy("child", "start -> end")
+	c.deploy("p", "leg: callActivity; call child\nwork: serviceTask; job work\nstart -> leg -> work -> end")
+	parent := c.must("a", "a", start("p", "", nil))
+	c.settle()
+	events := c.page(parent, 1, 0)
+	child := events[slices.IndexFunc(events, func(e *api.Event) bool { return e.Type == "CHILD_COMPLETED" })].Key
+	c.now += minute
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: minute}})
+	c.now += minute
+	c.must("cancel", "", cancel(parent))
+	c.now += hour
+	require.False(t, c.hasJournal(parent))
+	require.True(t, c.hasJournal(child))
+	c.now += 10 * hour
+	require.False(t, c.hasJournal(child))
+	c.mustLeaveNothing()
 }

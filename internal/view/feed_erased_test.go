@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 func (f *fixture) erase(key uint64) {
@@ -76,4 +77,32 @@ func TestAnErasureReachesTheReaderOfAProcessThatTheInstanceHasLeft(t *testing.T)
 	require.Equal(t, []string{
 		"parcel 1 INSTANCE_STARTED", fmt.Sprintf("parcel %d INSTANCE_TERMINATED", last), fmt.Sprintf("parcel %d INSTANCE_ERASEDTERMINATEDada", last+1),
 	}, f.lines(&api.ReadFeed{Cursor: beginning(), ProcessIdPrefix: "par"}))
+}
+
+func TestAShorterRetentionKeepsEarlierErasuresInTheFeed(t *testing.T) {
+	f := newFixture(t)
+	key := f.start(order, "", "")
+	f.cancel(key)
+	reader := &api.ReadFeed{Cursor: beginning()}
+	last := len(f.lines(reader))
+	f.erase(key)
+	f.pass(20_000)
+	f.commit(&record.Command{Settings: &record.Settings{DedupWindow: 1000, Retention: 1000}})
+	f.start(order, "", "")
+	f.pass(retention / 2)
+	require.Equal(t, fmt.Sprintf("order %d INSTANCE_ERASEDTERMINATEDada", last+1), f.lines(reader)[0])
+	for range 8 {
+		f.pass(retention / 2)
+	}
+	require.Nil(t, f.shard.Tombstone(key))
+}
+
+func TestTheStartOfAnErasedInstanceLastsAsLongAsItsErasure(t *testing.T) {
+	f := newFixture(t)
+	key := f.start(order, "", "")
+	f.pass(retention * 3 / 4)
+	f.cancel(key)
+	f.erase(key)
+	f.pass(retention / 2)
+	require.Len(t, f.lines(&api.ReadFeed{Cursor: beginning()}), 3)
 }

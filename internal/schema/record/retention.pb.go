@@ -691,6 +691,67 @@ func (x *Settings) GetVersion() uint64 {
 	return 0
 }
 
+// FormerSettings were a shard's Settings until a time.
+type FormerSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DedupWindow   int64                  `protobuf:"varint,1,opt,name=dedup_window,json=dedupWindow,proto3" json:"dedup_window,omitempty"`
+	Retention     int64                  `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerSettings) Reset() {
+	*x = FormerSettings{}
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerSettings) ProtoMessage() {}
+
+func (x *FormerSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerSettings.ProtoReflect.Descriptor instead.
+func (*FormerSettings) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FormerSettings) GetDedupWindow() int64 {
+	if x != nil {
+		return x.DedupWindow
+	}
+	return 0
+}
+
+func (x *FormerSettings) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *FormerSettings) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_millrace_record_v1_retention_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_retention_proto_rawDesc = "" +
@@ -748,7 +809,11 @@ const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
 	"\tretention\x18\x02 \x01(\x03R\tretention\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversionB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
+	"\aversion\x18\x03 \x01(\x04R\aversion\"g\n" +
+	"\x0eFormerSettings\x12!\n" +
+	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05untilB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (
 	file_millrace_record_v1_retention_proto_rawDescOnce sync.Once
@@ -762,7 +827,7 @@ func file_millrace_record_v1_retention_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_retention_proto_rawDescData
 }
 
-var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_millrace_record_v1_retention_proto_goTypes = []any{
 	(*Erasure)(nil),            // 0: millrace.record.v1.Erasure
 	(*OutlastingChild)(nil),    // 1: millrace.record.v1.OutlastingChild
@@ -773,14 +838,15 @@ var file_millrace_record_v1_retention_proto_goTypes = []any{
 	(*RecoveredSignal)(nil),    // 6: millrace.record.v1.RecoveredSignal
 	(*InstanceQuery)(nil),      // 7: millrace.record.v1.InstanceQuery
 	(*Settings)(nil),           // 8: millrace.record.v1.Settings
-	(*Reach)(nil),              // 9: millrace.record.v1.Reach
-	(*api.Delivery)(nil),       // 10: millrace.v1.Delivery
+	(*FormerSettings)(nil),     // 9: millrace.record.v1.FormerSettings
+	(*Reach)(nil),              // 10: millrace.record.v1.Reach
+	(*api.Delivery)(nil),       // 11: millrace.v1.Delivery
 }
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
-	9,  // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
-	10, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	9,  // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
-	9,  // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
+	10, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
+	11, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
+	10, // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
+	10, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -800,7 +866,7 @@ func file_millrace_record_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_retention_proto_rawDesc), len(file_millrace_record_v1_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -181,7 +181,7 @@ func (r *sliceRun) change(i *instances.Instance, turn *record.BatchTurn) bool {
 		if i.State == api.State_ACTIVE {
 			panic(fmt.Sprintf("shard: batch operation %d would erase instance %d, which is active at version %d", r.part.Batch.Key, i.Key, i.Version))
 		}
-		r.Eraser.Erase(i, i.EndedAt+r.IdLife(), r.part.Batch.Key, r.part.Batch.Actor)
+		r.Eraser.Erase(i, r.IDsEnd(i.StartedAt, i.EndedAt), r.part.Batch.Key, r.part.Batch.Actor)
 		r.part.Batch.Completed++
 		return true
 	}

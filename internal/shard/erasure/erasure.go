@@ -72,7 +72,7 @@ func (e *Eraser) Apply(cmd *record.Command) state.Result {
 		return state.Refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
 	e.Instances.SaveDedupRecord(i, id, process.DedupRecord{Target: key, Fingerprint: instances.FingerprintOf(cmd)})
-	e.CausedBy(e.WithBarrier(barrier), func() { e.Erase(i, e.Meta.Now+e.IdLife(), 0, cmd.Actor) })
+	e.CausedBy(e.WithBarrier(barrier), func() { e.Erase(i, e.IDsEnd(i.StartedAt, e.Meta.Now), 0, cmd.Actor) })
 	return state.Result{Barrier: barrier}
 }
 
@@ -190,11 +190,11 @@ func (e *Eraser) OnErasure(m *record.Erasure) {
 	switch i := e.Instances.Get(m.Child); {
 	case i == nil:
 	case m.Expired:
-		if i.State.Ended() && i.EndedAt+e.Meta.Settings.Retention <= e.Meta.Passed {
-			e.deleteJournal(i, i.EndedAt+e.IdLife(), nil)
+		if i.State.Ended() && e.RetentionEnd(i.EndedAt) <= e.Meta.Passed {
+			e.deleteJournal(i, e.IDsEnd(i.StartedAt, i.EndedAt), nil)
 		}
 	case i.State.Ended():
-		e.Erase(i, i.EndedAt+e.IdLife(), m.Batch, "")
+		e.Erase(i, e.IDsEnd(i.StartedAt, i.EndedAt), m.Batch, "")
 	default:
 		e.Rows.Put(rows.Aux(i.Key, rows.AuxParentGone), []byte{1})
 	}
@@ -220,7 +220,7 @@ func (e *Eraser) OnQueryConfirmed(query *record.InstanceQuery, keptUntil int64) 
 	case i == nil:
 		e.Sweeps.Soon(state.SweepJournal, child) // It may have been erased meanwhile, and have left a row.
 	case keptUntil == 0:
-		e.deleteJournal(i, i.EndedAt+e.IdLife(), nil)
+		e.deleteJournal(i, e.IDsEnd(i.StartedAt, i.EndedAt), nil)
 	default:
 		// The pauses double, or the questions to a parent that calls for ever would grow without bound.
 		e.Sweeps.At(max(keptUntil, 2*e.Meta.Now-i.EndedAt), state.SweepJournal, child)
@@ -233,12 +233,12 @@ func (e *Eraser) ForgetJournal(key uint64) bool {
 	switch i := e.Instances.Get(key); {
 	case i == nil:
 		return e.forget(key) // It has been erased or set aside.
-	case i.EndedAt+e.Meta.Settings.Retention > e.Meta.Passed: // The retention has been raised since it ended.
-		e.Sweeps.At(i.EndedAt+e.Meta.Settings.Retention, state.SweepJournal, rows.NumberValue(key))
+	case e.RetentionEnd(i.EndedAt) > e.Meta.Passed: // The retention has been raised since it ended.
+		e.Sweeps.At(e.RetentionEnd(i.EndedAt), state.SweepJournal, rows.NumberValue(key))
 	case i.Caller.Instance != 0:
 		e.askAboutParent(i)
 	default:
-		e.deleteJournal(i, i.EndedAt+e.IdLife(), nil)
+		e.deleteJournal(i, e.IDsEnd(i.StartedAt, i.EndedAt), nil)
 	}
 	return true
 }

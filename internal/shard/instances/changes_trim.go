@@ -17,7 +17,8 @@ import (
 // The problem: the feed must give the events of every journal that is kept, and an instance can outlive the retention by years.
 // But the log must not grow with the instances that are gone.
 //
-// The invariant: a change is dropped only after its lifetime, and only once its instance is gone. A gap takes its place, so the
+// The invariant: a change is dropped only after its lifetime, and only once its instance is gone. An erased one counts as kept
+// for the lifetime of its tombstone, which still gives its first and last event. A gap takes its place, so the
 // other changes of its row keep their places, which cursors name. A row that has only gaps is deleted.
 //
 // So a first sweep goes through the rows in order. Where it leaves any, it schedules another for those rows, and so on.
@@ -130,11 +131,17 @@ func (cl *ChangeLog) lookUpOnce() func(instance uint64) bool {
 	return func(instance uint64) bool {
 		isKept, found := known[instance]
 		if !found {
-			isKept = isStored(cl.Rows, instance)
+			isKept = isStored(cl.Rows, instance) || cl.owesErasure(instance)
 			known[instance] = isKept
 		}
 		return isKept
 	}
+}
+
+// owesErasure reports whether an instance has a tombstone whose lifetime is not over.
+func (cl *ChangeLog) owesErasure(instance uint64) bool {
+	tombstone := cl.Tombstone(instance)
+	return tombstone != nil && max(cl.RetentionEnd(tombstone.ErasedAt), tombstone.ErasedAt+minChangeLife) > cl.Meta.Passed
 }
 
 // isMostlyKept goes by a sample of the changes in a range of rows, which differs from one sweep to the next.
@@ -186,10 +193,11 @@ func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bo
 		return true, len(changes)
 	}
 	for _, c := range changes {
-		if c.Erased {
+		isOwed := c.Erased && cl.owesErasure(c.Instance)
+		if c.Erased && !isOwed {
 			cl.Rows.Delete(tombstoneKey(c.Instance))
 		}
-		if c.Version == 0 || isKept != nil && !isKept(c.Instance) {
+		if c.Version == 0 && !isOwed || isKept != nil && !isKept(c.Instance) {
 			gap++
 			continue
 		}

@@ -348,7 +348,7 @@ func (mb *CorrelationBuffers) ForgetMessage(key uint64) bool {
 		return true // It has been withdrawn.
 	}
 	b := mb.loadFor(key, msg)
-	if keptUntil := mb.expiryOf(b, msg, false) + mb.Meta.Settings.DedupWindow; keptUntil > mb.Meta.Passed {
+	if keptUntil := mb.DedupEnd(msg.PublishedAt, mb.expiryOf(b, msg, false)); keptUntil > mb.Meta.Passed {
 		mb.Sweeps.At(keptUntil, state.SweepMessage, rows.NumberValue(key)) // It was renewed or extended after this sweep was scheduled.
 		return true
 	}

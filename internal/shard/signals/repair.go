@@ -108,7 +108,7 @@ func (sd *Directory) remindAfterLoss(key uint64, b *record.Broadcast) {
 // repeatsLostSignal reports whether a signal is one that this shard has seen under an earlier key, and that the name's shard
 // has lost since. Only a loss leaves so wide a gap between two keys. seen may be nil.
 func (sf *Fanouts) repeatsLostSignal(signal *record.Signal, seen *record.SeenSignal) bool {
-	return seen != nil && seen.Fingerprint == signal.Fingerprint && sf.Meta.Passed < seen.At+sf.Meta.Settings.DedupWindow &&
+	return seen != nil && seen.Fingerprint == signal.Fingerprint && sf.Meta.Passed < sf.DedupEnd(seen.At, seen.At) &&
 		keys.Block(signal.Key) > keys.Block(seen.Key)+state.LossBlockGap/2
 }
 
