@@ -158,7 +158,7 @@ func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 // create answers a CreateBatch request, which the frontend has put in a command. address is the one process that its client has named, or "".
 func (c batchCoordinator) create(cmd *record.Command, address string, deadline time.Duration, done func(*api.Response)) {
 	plan := cmd.Request.GetCreateBatch()
-	if search.AsksWhereEndedInstancesWere(&api.Search{Conditions: plan.Selection()}) {
+	if search.AsksWhereEndedInstancesWere(plan.Search()) {
 		done(refuseWhereEndedInstancesWere())
 		return
 	}

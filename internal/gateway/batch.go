@@ -68,9 +68,9 @@ func (c *check) jobChanges(p *api.BatchPlan) {
 		c.positive("number of retries", int64(p.Retries))
 	}
 	for _, condition := range p.Conditions {
-		isPast := func(o *api.Operand) bool { return slices.Contains(api.States[api.Search_JOBS].Past, o.Text) }
-		if condition.Field == api.FieldState && condition.Operator == api.Condition_IN && slices.ContainsFunc(condition.Operands, isPast) {
-			c.invalid("only jobs in the state CREATED are updated: resolve the incidents of failed ones instead, which gives them a retry")
+		hasEnded := func(o *api.Operand) bool { return o.Text == "COMPLETED" || o.Text == "CANCELED" }
+		if condition.Field == api.FieldState && condition.Operator == api.Condition_IN && slices.ContainsFunc(condition.Operands, hasEnded) {
+			c.invalid("a job that has ended cannot be updated: leave the states COMPLETED and CANCELED out")
 		}
 	}
 }

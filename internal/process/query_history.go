@@ -96,21 +96,30 @@ var recordings = map[api.Search_Kind]struct {
 // pieces. For variables it returns the scopes, as the owners of records without an item.
 func (inst *Instance) History(kind api.Search_Kind, journal [][]byte) ([]*Record, error) {
 	recording := recordings[kind]
-	r := recorder{inst: New(inst.Key, inst.ModelAt(1)), until: inst.Version, open: map[uint64]*Record{}}
-	r.inst.Models = inst.Models
-	r.inst.closings = &closings{before: math.MaxUint64}
-	for _, steps := range journal {
-		if err := r.replay(steps, recording.note); err != nil {
-			return nil, err
-		}
+	r, err := inst.record(journal, recording.note)
+	if err != nil {
+		return nil, err
 	}
 	if recording.complete != nil {
 		for _, id := range slices.Sorted(maps.Keys(r.open)) {
-			recording.complete(&r, id, r.open[id])
+			recording.complete(r, id, r.open[id])
 		}
 	}
 	slices.SortStableFunc(r.records, func(a, b *Record) int { return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Name, b.Name)) })
 	return r.records, nil
+}
+
+// record folds a whole journal into a new instance, and shows each event to note.
+func (inst *Instance) record(journal [][]byte, note func(*recorder, *foldedEvent)) (*recorder, error) {
+	r := &recorder{inst: New(inst.Key, inst.ModelAt(1)), until: inst.Version, open: map[uint64]*Record{}}
+	r.inst.Models = inst.Models
+	r.inst.closings = &closings{before: math.MaxUint64}
+	for _, steps := range journal {
+		if err := r.replay(steps, note); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
 }
 
 func (r *recorder) replay(steps []byte, note func(*recorder, *foldedEvent)) error {
@@ -332,19 +341,39 @@ func (r *recorder) completeJob(id uint64, record *Record) {
 // JobRank returns the rank of the record of an open job. Unlike the ID of its wait, that outlasts a retry.
 func (w *Wait) JobRank() uint64 { return w.token.job.created }
 
-// ItemOfJob returns an open job as History does, but reads only a few events of the journal.
-func ItemOfJob(w *Wait, eventAt func(version uint64) *api.Event) *api.Item {
-	j := w.token.job
-	item := ItemOfWait(w)
-	item.Job = w.Owner().Job()
-	progress := &api.JobProgress{CreatedAt: w.OpenedAt}
-	item.JobProgress = progress
-	if j.created != w.ID {
-		progress.CreatedAt = eventAt(j.created).Time
+// JobRank returns the rank of the record of the element's job, or zero if it has none that is open.
+func (a ActiveElement) JobRank() uint64 { return a.token.job.created }
+
+// ItemOfJob returns the open job of an element as History does, but reads only a few events of the journal.
+// That includes one that cannot be activated, because of a back-off, an incident or an error that it has thrown.
+func ItemOfJob(owner ActiveElement, eventAt func(version uint64) *api.Event) *api.Item {
+	t := owner.token
+	j := t.job
+	progress := new(api.JobProgress)
+	item := &api.Item{
+		State: "CREATED", Job: owner.Job(), JobProgress: progress,
+		Wait: &api.Wait{ElementId: t.element.ID, ElementInstanceKey: t.shownKey(), Key: j.key, Name: j.kind, Retries: j.retries},
 	}
-	if j.updated > w.ID {
-		item.Wait.Since = eventAt(j.updated).Time
+	w := t.waitFor(JobWait)
+	switch {
+	case w != nil:
+	case j.threw > j.failed:
+		item.State = "ERROR_THROWN"
+	default:
+		item.State = "FAILED"
 	}
+	timeOf := func(version uint64) int64 {
+		if w != nil && version == w.ID {
+			return w.OpenedAt
+		}
+		return eventAt(version).Time
+	}
+	changed := max(j.created, j.updated, j.failed, j.threw)
+	if w != nil {
+		changed = max(changed, w.ID)
+	}
+	progress.CreatedAt = timeOf(j.created)
+	item.Wait.Since = timeOf(changed)
 	if j.failed != 0 {
 		failure := eventAt(j.failed)
 		progress.ErrorMessage = failure.ErrorMessage
@@ -463,18 +492,36 @@ func (r *recorder) noteDecision(m *foldedEvent) {
 }
 
 func (r *recorder) noteFlows(m *foldedEvent) {
+	for _, flow := range r.flowsTakenBy(m) {
+		r.addFlow(flow.ID)
+	}
+}
+
+// TakenFlows returns the sequence flows that the instance has taken, drawn or not, given its whole journal in pieces.
+func (inst *Instance) TakenFlows(journal [][]byte) (map[*bpmn.Flow]bool, error) {
+	taken := map[*bpmn.Flow]bool{}
+	_, err := inst.record(journal, func(r *recorder, m *foldedEvent) {
+		for _, flow := range r.flowsTakenBy(m) {
+			taken[flow] = true
+		}
+	})
+	return taken, err
+}
+
+func (r *recorder) flowsTakenBy(m *foldedEvent) (flows []*bpmn.Flow) {
 	for _, a := range m.taken {
-		r.addFlow(a.flow.ID)
+		flows = append(flows, a.flow)
 	}
 	if m.kind != elementCompleted || m.element.Kind != bpmn.EventGateway {
-		return
+		return flows
 	}
 	// An event-based gateway sends no token, because the event that has won has one already.
 	for _, flow := range m.element.Outgoing {
 		if flow.Target == r.inst.newestToken().element {
-			r.addFlow(flow.ID)
+			flows = append(flows, flow)
 		}
 	}
+	return flows
 }
 
 // addFlow leaves out a flow that is not drawn.

@@ -46,7 +46,9 @@ func (b *batchRunner) poll() {
 		b.propose(slice) // Only the unfinished instance is left.
 		return
 	}
-	search := &api.Search{Kind: part.Batch.Plan.Selects(), Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: targetsPerSlice}
+	search := part.Batch.Plan.Search()
+	search.From = part.Cursor
+	search.Limit = targetsPerSlice
 	b.leader.reads.Search(search, part.LastBlock+1, nil, func(reply *wire.Reply) {
 		if reply.GetResponse().GetCode() == api.Code_TOO_LARGE {
 			slice.Refusal = reply.Response.Detail

@@ -1,15 +1,18 @@
 package view
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 const batchKey = 7
@@ -30,7 +33,10 @@ func beginBatch(t *testing.T, model string, instances int, plan *api.BatchPlan) 
 func (f *fixture) nextSlice() *record.Command {
 	f.settle()
 	part := f.shard.NextBatch(0)
-	found := f.page(&api.Search{Conditions: part.Batch.Plan.Selection(), From: part.Cursor, Limit: 100})
+	req := part.Batch.Plan.Search()
+	req.From = part.Cursor
+	req.Limit = 100
+	found := f.page(req)
 	slice := &record.BatchSlice{BatchKey: batchKey, Number: part.Slices, Next: found.Next}
 	for _, item := range found.Items {
 		slice.Targets = append(slice.Targets, &record.BatchTarget{Instance: item.Place.Key, StartedAt: item.Place.StartedAt, Version: item.Instance.JournalVersion})
@@ -119,4 +125,52 @@ func TestAFilterOnIncidentsResolvesOnlyThoseThatMeetIt(t *testing.T) {
 		require.ElementsMatch(t, want, open, n)
 	}
 	require.EqualValues(t, 1, f.batch().Completed)
+}
+
+func TestAnUpdateOfJobsReachesEveryOpenJobThatASearchFinds(t *testing.T) {
+	for name, test := range map[string]struct {
+		condition *api.Condition
+		want      int
+	}{
+		"type":          {is(api.FieldType, "book"), 4},
+		"element":       {is(api.FieldElementID, "book"), 4},
+		"retries":       {is(api.FieldRetries, int64(0)), 1},
+		"error message": {is(api.FieldErrorMessage, "down"), 2},
+		"error code":    {is(api.FieldErrorCode, "LOST"), 1},
+		"created":       {is(api.FieldState, "CREATED"), 1},
+		"failed":        {is(api.FieldState, "FAILED"), 2},
+		"thrown":        {is(api.FieldState, "ERROR_THROWN"), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan := &api.BatchPlan{Type: api.BatchPlan_UPDATE_JOB, Conditions: []*api.Condition{test.condition}, Priority: new(int32(7))}
+			f, started := beginBatch(t, "book: serviceTask; job book\nstart -> book -> end", 5, plan)
+			job := func(n int) uint64 { return f.jobs(started[n])[0] }
+			f.now += 1000
+			f.complete(job(0))
+			f.fail(job(1), "down")
+			f.must(f.command(&api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job(2), ErrorMessage: "down", Retries: 2, RetryBackOff: 60_000}}}))
+			f.must(f.command(&api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{JobKey: job(3), ErrorCode: "LOST"}}}))
+			f.settle()
+
+			byJournal := slices.DeleteFunc(f.find(api.Search_JOBS, test.condition), func(item *api.Item) bool { return item.EndedAt != 0 })
+			byState := f.find(api.Search_JOBS, plan.Selection()...)
+			require.Len(t, byState, test.want)
+			require.Len(t, byJournal, test.want)
+			for n, item := range byState {
+				require.True(t, proto.Equal(byJournal[n], item), "%v\n%v", byJournal[n], item)
+			}
+
+			f.commit(f.nextSlice())
+			f.settle()
+			require.EqualValues(t, test.want, f.batch().Completed)
+			require.Equal(t, instancesOf(byJournal), instancesOf(f.find(api.Search_JOBS, is(api.FieldPriority, int64(7)))))
+		})
+	}
+}
+
+func TestAnUpdateOfJobsTakesAFilterOnElementsAndErrors(t *testing.T) {
+	for _, field := range []string{api.FieldElementID, api.FieldErrorMessage} {
+		plan := &api.BatchPlan{Type: api.BatchPlan_UPDATE_JOB, Conditions: []*api.Condition{is(field, "book"), is(api.FieldState, "FAILED")}}
+		require.False(t, search.AsksWhereEndedInstancesWere(plan.Search()), field)
+	}
 }

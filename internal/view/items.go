@@ -155,20 +155,20 @@ func (s *Search) userTasks(kept shard.Kept, emit emitter) {
 
 // jobs emits the open jobs.
 func (s *Search) jobs(kept shard.Kept, emit emitter) {
-	var open []*process.Wait
-	for w := range kept.Waits() {
-		if w.Kind == process.JobWait && !s.passed(kept, w.JobRank()) {
-			open = append(open, w)
+	var owners []process.ActiveElement
+	for owner := range kept.ActiveElements() {
+		if owner.JobRank() != 0 && !s.passed(kept, owner.JobRank()) {
+			owners = append(owners, owner)
 		}
 	}
-	slices.SortFunc(open, func(a, b *process.Wait) int { return cmp.Compare(a.JobRank(), b.JobRank()) })
-	for _, w := range open {
-		if s.pauseBefore(kept, w.JobRank()) {
+	slices.SortFunc(owners, func(a, b process.ActiveElement) int { return cmp.Compare(a.JobRank(), b.JobRank()) })
+	for _, owner := range owners {
+		if s.pauseBefore(kept, owner.JobRank()) {
 			return
 		}
-		item := process.ItemOfJob(w, func(version uint64) *api.Event { return s.event(kept, version) })
+		item := process.ItemOfJob(owner, func(version uint64) *api.Event { return s.event(kept, version) })
 		s.Charge(costOfLoadedByte * time.Duration(len(item.Job.CustomHeaders)))
-		if s.admitsItem(kept, item, w.Owner()) && !emit(item, w.JobRank(), "") {
+		if s.admitsItem(kept, item, owner) && !emit(item, owner.JobRank(), "") {
 			return
 		}
 	}

@@ -43,14 +43,14 @@ func (v *View) NewJudge(kind api.Search_Kind, conditions []*api.Condition) shard
 // judgeJobs differs from Search.jobs in that it never pauses.
 func (s *Search) judgeJobs(kept shard.Kept) shard.Judgement {
 	var jobs []shard.MatchingJob
-	for w := range kept.Waits() {
-		if w.Kind != process.JobWait || s.TooCostly() {
+	for owner := range kept.ActiveElements() {
+		if owner.JobRank() == 0 || s.TooCostly() {
 			continue
 		}
 		s.Charge(costOfItem)
-		item := process.ItemOfJob(w, func(version uint64) *api.Event { return kept.Events(version, 1)[0] })
-		if s.admits(search.OfDefinition(kept.Definition()), ofOwner(kept.Instance)) && s.admitsItem(kept, item, w.Owner()) {
-			jobs = append(jobs, shard.MatchingJob{Key: w.Key, Rank: w.JobRank()})
+		item := process.ItemOfJob(owner, func(version uint64) *api.Event { return kept.Events(version, 1)[0] })
+		if s.admits(search.OfDefinition(kept.Definition()), ofOwner(kept.Instance)) && s.admitsItem(kept, item, owner) {
+			jobs = append(jobs, shard.MatchingJob{Key: item.Wait.Key, Rank: owner.JobRank()})
 		}
 	}
 	if s.TooCostly() {

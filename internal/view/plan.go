@@ -152,6 +152,8 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 		switch of := term.Kind(); {
 		case c.Field == api.FieldState && of == index.Task && (term.Has(index.Migrated) || v.element(term).hasListeners):
 			return search.Unknown // The task may be waiting for its listeners.
+		case c.Field == api.FieldState && kind == api.Search_JOBS:
+			return search.Unknown // An open job may have failed.
 		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
 			return c.Texts(api.States[kind].Current[0])
 		case c.Field == api.FieldState:

@@ -11,6 +11,8 @@
 **Still open.** A Java caller who passes an empty list to `variables`, `tags` or `orFilters`, or to `in` or `notIn` beside another operator on the same field, cannot be told from one who passes none: the client sends the same bytes.
 The operation then takes all the instances that meet the rest of the filter. No server can refuse the one and serve the other. `TestAnEmptyListOfAJavaCallerDoesNotWidenABatchOperation` shows this limit, `java-empty-list-ignored`.
 
+**Erasures.** An erasure cannot be undone, so that client's is refused unless its filter names keys of instances, which no empty list can widen. `TestTheJavaClientErasesOnlyInstancesThatItNames` shows that.
+
 **Cost.** That remainder, and one rule that depends on a client's name.
 
 **Review.** An independent review saw the test of the gateway fail without the exception, and sent 20 filters as that client, with repeated and escaped names, spaces, nested alternatives and placeholders as values.

@@ -56,7 +56,15 @@ func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
 	}
 	plan := &api.BatchPlan{Type: kind, EndedAgo: b.EndedAgo}
 	plan.Conditions = c.conditions(plan.Selects(), f)
+	if kind == api.BatchPlan_DELETE_PROCESS_INSTANCE && c.isFromJavaClient() && !slices.ContainsFunc(plan.Conditions, namesInstances) {
+		c.invalid("an erasure cannot be undone, and Camunda's Java client sends an empty list like no list, which would widen it: " +
+			"search first and name the instances in filter.processInstanceKey, or send the filter with another client")
+	}
 	return plan
+}
+
+func namesInstances(c *api.Condition) bool {
+	return c.Field == api.FieldInstanceKey && c.Operator == api.Condition_IN && len(c.Operands) > 0
 }
 
 // javaClient begins the User-Agent of Camunda's Java client. That client cannot leave out a list that its caller does not use,
@@ -181,7 +189,9 @@ func previewBatch(c *call, b *batchPreviewRequest) *api.Request {
 	if plan.Type == api.BatchPlan_MIGRATE_PROCESS_INSTANCE && plan.DefinitionKey != 0 {
 		plan.Conditions = append(plan.Conditions, c.inTenantOf(plan.DefinitionKey))
 	}
-	return &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: plan.Selects(), Conditions: plan.Selection(), Limit: previewLimit}}}
+	search := plan.Search()
+	search.Limit = previewLimit
+	return &api.Request{Op: &api.Request_Search{Search: search}}
 }
 
 // inTenantOf returns the condition that an instance has the tenant of a definition.

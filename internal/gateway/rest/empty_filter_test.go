@@ -65,9 +65,11 @@ func TestABatchFilterThatIsEmptyAnywhereIsRefused(t *testing.T) {
 const javaAgent = "camunda-client-java/8.9.0"
 
 // cancelAs sends a batch cancellation under a User-Agent, and returns what reached the engine.
-func cancelAs(agent, filter string) []*api.Request {
+func cancelAs(agent, filter string) []*api.Request { return beginAs(agent, "cancellation", filter) }
+
+func beginAs(agent, operation, filter string) []*api.Request {
 	engine := new(gatewaytest.Script)
-	request := newRequest(http.MethodPost, "/v2/process-instances/cancellation", `{"filter":`+filter+`}`)
+	request := newRequest(http.MethodPost, "/v2/process-instances/"+operation, `{"filter":`+filter+`}`)
 	request.Header.Set("User-Agent", agent)
 	answer(New(engine), request)
 	return engine.Seen()
@@ -108,6 +110,21 @@ func TestTheJavaClientIsRefusedWhereItsEmptyListShows(t *testing.T) {
 func TestAnEmptyListOfAJavaCallerDoesNotWidenABatchOperation(t *testing.T) {
 	seen := cancelAs(javaAgent, `{"variables":[],"tags":[],"processDefinitionId":{"$eq":"s","$in":[],"$notIn":[]},"$or":[]}`)
 	knownissue.Limit(t, "java-empty-list-ignored", "CANCEL_PROCESS_INSTANCE", func(t testing.TB) { require.Empty(t, seen) })
+}
+
+func TestTheJavaClientErasesOnlyInstancesThatItNames(t *testing.T) {
+	for member, isTaken := range map[string]bool{
+		`"processDefinitionId":{"$eq":"s","$in":[],"$notIn":[]}`:                               false,
+		`"processInstanceKey":{"$neq":"5","$in":[],"$notIn":[]}`:                               false,
+		`"processInstanceKey":{"$exists":true,"$in":[],"$notIn":[]}`:                           false,
+		`"parentProcessInstanceKey":{"$eq":"5","$in":[],"$notIn":[]}`:                          false,
+		`"$or":[{"processInstanceKey":"5"},{"hasIncident":false}]`:                             false,
+		`"processInstanceKey":{"$eq":"5","$in":[],"$notIn":[]}`:                                true,
+		`"processDefinitionId":{"$eq":"s"},"processInstanceKey":{"$in":["5","6"],"$notIn":[]}`: true,
+	} {
+		require.Equal(t, isTaken, len(beginAs(javaAgent, "deletion", `{"variables":[],"tags":[],`+member+`}`)) > 0, member)
+	}
+	require.Len(t, beginAs("curl/8.5.0", "deletion", `{"processDefinitionId":"s"}`), 1)
 }
 
 func TestASearchForOneOfNoValuesAsksForNothing(t *testing.T) {

@@ -13,6 +13,9 @@ func (p *BatchPlan) Selects() Search_Kind {
 	return Search_INSTANCES
 }
 
+// Search returns the search for what the plan applies to.
+func (p *BatchPlan) Search() *Search { return &Search{Kind: p.Selects(), Conditions: p.Selection()} }
+
 // Selection returns the conditions that an instance or a job must meet for the plan to apply to it. These are
 // the client's, and those without which the operation would make no sense.
 func (p *BatchPlan) Selection() []*Condition {
@@ -23,7 +26,7 @@ func (p *BatchPlan) Selection() []*Condition {
 	state := func(s State) *Operand { return &Operand{Text: s.String()} }
 	switch {
 	case p.Type == BatchPlan_UPDATE_JOB:
-		require(FieldState, Condition_IN, &Operand{Text: States[Search_JOBS].Current[0]})
+		require(FieldEndTime, Condition_ABSENT)
 	case p.Type == BatchPlan_DELETE_PROCESS_INSTANCE:
 		require(FieldState, Condition_IN, state(State_COMPLETED), state(State_TERMINATED))
 	case p.Type == BatchPlan_SUSPEND_PROCESS_INSTANCE && len(p.HoldBefore) == 0:

@@ -12,6 +12,9 @@ func AdmitsPast(kind api.Search_Kind, f Filter) bool {
 	if kind == api.Search_CORRELATIONS || kind == api.Search_SEQUENCE_FLOWS {
 		return true
 	}
+	if kind == api.Search_JOBS && slices.ContainsFunc(f, func(c Condition) bool { return c.Field == api.FieldEndTime && c.Operator == api.Condition_ABSENT }) {
+		return false // A job that has failed is in its instance's present state until it ends.
+	}
 	return slices.ContainsFunc(api.States[kind].Past, func(state string) bool {
 		return !slices.ContainsFunc(f, func(c Condition) bool {
 			return (c.Field == api.FieldState || c.Field == api.FieldSubscriptionState) && c.Texts(state) == Fails
