@@ -117,12 +117,9 @@ func (r *Runner) enterCompensate(t *token) {
 
 // mappedInputs returns the variables of t's input mappings. A handler has other local variables too.
 func (t *token) mappedInputs() []byte {
-	if len(t.element.Inputs) == 0 {
+	names := t.inputShape().names
+	if len(names) == 0 {
 		return nil
-	}
-	var names []string
-	for _, m := range t.element.Inputs {
-		names = append(names, m.Target[0])
 	}
 	return t.fetch(names).JSON()
 }

@@ -126,6 +126,7 @@ func (p *migrationPlan) move(inst *Instance, t *token) bool {
 		return false
 	}
 	joined := t.joined
+	t.keepInputShape(target)
 	t.element = target
 	t.joined = nil
 	for index, count := range joined {

@@ -76,6 +76,9 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 	if inst.runsCancelListeners() {
 		return nil, refuse(api.Code_INVALID_STATE, "instance %d has been terminated, and only waits for its cancel listeners", inst.Key)
 	}
+	if inst.Terminating() {
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d has been terminated, and only waits for its resumption", inst.Key)
+	}
 	r.earlierWork += len(inst.Model.Elements) * elementWork / 2 // Planning goes through the whole model.
 	p, refusal := inst.planMigration(req)
 	if refusal == nil {

@@ -35,7 +35,7 @@ func (inst *Instance) PackedJob(jobKey uint64, fetch []string) *api.Job {
 	described.LeaseToken = t.job.terms.orNone().LeaseToken
 	described.StoredLeaseEnd = t.job.terms.orNone().LeaseEnd
 	if !t.hasListenerJob() {
-		described.SecretInputs = t.element.Secrets
+		described.SecretInputs = t.inputShape().secrets
 	}
 	pendingResult := t.pendingResult
 	if t.listeners.stage == endingProcess {

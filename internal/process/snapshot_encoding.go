@@ -118,11 +118,12 @@ const (
 	movedDateMark
 	heldMark
 	jobTermsMark
+	formerInputsMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
-	b = t.appendJobTerms(t.appendShadowing(t.appendDropped(t.appendUndoLog(b, pages))))
+	b = t.appendFormerInputs(t.appendJobTerms(t.appendShadowing(t.appendDropped(t.appendUndoLog(b, pages)))))
 	for _, d := range t.firedDates {
 		mark := uint64(firedDateMark)
 		if d.isOnlyMoved {
@@ -241,6 +242,8 @@ func (r *restorer) rests() {
 			r.formerScope()
 		case shadowingMark:
 			r.shadowing()
+		case formerInputsMark:
+			r.formerInputs()
 		case jobTermsMark:
 			r.jobTerms()
 		case droppedMark:

@@ -62,6 +62,8 @@ type token struct {
 	postponedAt uint64
 	// unmapped has the local variables that the input mappings have replaced; see token.valuesBefore.
 	unmapped string
+	// formerInputs is nil unless a migration has changed the mappings of inputs that had been written.
+	formerInputs *inputShape
 	// resultNames is a document of the local variables that the result has created for the output mappings to read.
 	// Its values mean nothing.
 	resultNames []byte
