@@ -106,6 +106,7 @@ type (
 		LastKey() uint64
 		InstancesAfter(key uint64, limit int) (instances []uint64, more bool)
 		Active(key uint64) bool
+		IsStored(key uint64) bool
 		IsSmallRead(req *api.Request) bool
 		UnparsedModelOf(req *api.Request) uint64
 	}

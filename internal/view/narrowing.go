@@ -20,12 +20,11 @@ type narrowing struct {
 	pages   []uint64
 	isKnown bool
 
-	// signal is nil unless the filter names one. It reached instances in signalHours, and perhaps from nextHour on.
-	signal      *api.Operand
-	signalHours []uint32
-	nextHour    uint32
-	// hasKeyless says that the shard has deliveries of the first release that name no signal's key.
-	hasKeyless bool
+	// signal is nil unless the filter names one. It has reached instances on the pages so far, and perhaps from nextPage on.
+	signal   *api.Operand
+	nextPage uint64
+	// mayBeKeyless says that it has reached none, and that the shard has deliveries of the first release that name no signal's key.
+	mayBeKeyless bool
 	// reached has its instances on one page.
 	reached     []uint64
 	reachedPage uint64
@@ -73,25 +72,24 @@ func (s *Search) prepareNarrowing() {
 // NeedsStatistics is like NeedsIndex, for StatisticsReflect. Those know whom a signal has reached.
 func (s *Search) NeedsStatistics() bool { return s.narrowing.signal != nil }
 
+// pagesPerScan bounds what findSignal reads at once.
+const pagesPerScan = 1024
+
 // findSignal narrows the search by its signal, and reports whether the step may go on.
 func (s *Search) findSignal() (goOn bool) {
 	n := &s.narrowing
 	table := s.view.statistics.serving
 	for n.signal != nil && !n.isKnown {
-		s.latest = min(s.latest, s.view.statistics.state.Cursor) // An hour that has been read may gain further pages.
-		hour, ok := table.NextHour(max(n.nextHour, s.view.statistics.state.FirstHour))
-		if !ok {
+		s.latest = min(s.latest, s.view.statistics.state.Cursor) // The signal may yet reach pages that have been passed.
+		pages := table.PagesReached(uint64(n.signal.Number), n.nextPage, pagesPerScan)
+		n.pages = append(n.pages, pages...)
+		s.chargeUndivided(2*costOfRow + costOfScannedRow*time.Duration(len(pages)))
+		if len(pages) < pagesPerScan {
+			n.mayBeKeyless = len(n.pages) == 0 && len(table.PagesReached(0, 0, 1)) > 0
 			n.finish()
 			break
 		}
-		pages := table.PagesReached(hour, uint64(n.signal.Number))
-		if len(pages) > 0 {
-			n.signalHours = append(n.signalHours, hour)
-			n.pages = append(n.pages, pages...)
-		}
-		n.hasKeyless = n.hasKeyless || table.HasReachedAny(hour, 0)
-		n.nextHour = hour + 1
-		s.chargeUndivided(3*costOfRow + costOfScannedRow*time.Duration(len(pages)))
+		n.nextPage = pages[len(pages)-1] + 1
 		if s.stepIsOver() {
 			return false
 		}
@@ -101,7 +99,7 @@ func (s *Search) findSignal() (goOn bool) {
 
 // keylessUntil returns api.Found.KeylessUntil. A shard delivers a signal either with its key to all, or without it to all.
 func (s *Search) keylessUntil() int64 {
-	if n := &s.narrowing; n.hasKeyless && len(n.signalHours) == 0 {
+	if s.narrowing.mayBeKeyless {
 		return s.view.shard.Meta.ConvertedAt
 	}
 	return 0
@@ -115,11 +113,8 @@ func (s *Search) meetsSignal(key uint64) bool {
 	}
 	if page := index.PageOf(key); page != n.reachedPage {
 		n.reachedPage = page
-		n.reached = n.reached[:0]
-		for _, hour := range n.signalHours {
-			s.Charge(costOfRow)
-			n.reached = s.view.statistics.serving.AppendReached(n.reached, hour, uint64(n.signal.Number), page)
-		}
+		s.Charge(costOfRow)
+		n.reached = s.view.statistics.serving.AppendReached(n.reached[:0], uint64(n.signal.Number), page)
 	}
 	return slices.Contains(n.reached, key)
 }

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -159,6 +161,19 @@ func (st *statistics) addToRecount(key uint64, note hourly.Note) {
 	}
 }
 
+// noteToRecount is noteOf, except that only the signals count of a step whose hour has gone.
+func (st *statistics) noteToRecount(inst *process.Instance) hourly.Note {
+	time, milestones := inst.Milestones()
+	if time/hour >= int64(st.state.FirstHour) {
+		return st.noteOf(inst)
+	}
+	signals := slices.DeleteFunc(slices.Clone(milestones), func(m process.Milestone) bool { return m.Kind != process.SignalReceived })
+	if len(signals) == 0 {
+		return nil
+	}
+	return hourly.AppendNote(nil, time, signals, nil)
+}
+
 // recountInstance counts the instance that the recount has reached, or a further part of its journal.
 func (st *statistics) recountInstance() {
 	r := st.state.Recount
@@ -166,8 +181,8 @@ func (st *statistics) recountInstance() {
 	st.retraced = nil
 	st.shard.Visit(r.After, func(kept shard.Kept) {
 		st.retraced = kept.Retrace(then, r.Version, kept.Version, func(then *process.Instance) {
-			if time, milestones := then.Milestones(); len(milestones) > 0 && time/hour >= int64(st.state.FirstHour) {
-				st.addToRecount(r.After, st.noteOf(then))
+			if note := st.noteToRecount(then); len(note) > 0 {
+				st.addToRecount(r.After, note)
 			}
 		})
 	})

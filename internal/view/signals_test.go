@@ -41,3 +41,29 @@ func TestASearchBySignalReflectsItsPosition(t *testing.T) {
 	require.Empty(t, f.page(&api.Search{Conditions: reached, AsOf: before, Limit: 1}).Items)
 	require.Len(t, f.page(&api.Search{Conditions: reached, AsOf: after, Limit: 1}).Items, 1)
 }
+
+func TestASignalIsKnownForAsLongAsTheInstancesThatItReached(t *testing.T) {
+	const ship = 3
+	f := newFixture(t)
+	f.deploy(ship, "ship", bpmntest.Sketch("ship", "open: intermediateCatchEvent; signal open\nsail: serviceTask; job sail\nstart -> open -> sail"))
+	key := f.start(ship, "", `{}`)
+	signal := f.must(f.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "open"}}}))
+	f.commit(&record.Command{Work: &record.Work{Deliveries: 256}})
+	f.start(ship, "", `{}`)
+	passRetention := func() {
+		f.pass(retention + 2*hour)
+		f.start(order, "", `{}`)
+		f.settle()
+	}
+	for n := range 4 {
+		passRetention()
+		if n == 2 {
+			f.restore() // The statistics are counted anew.
+			f.settle()
+		}
+		require.Equal(t, []uint64{key}, instancesOf(f.find(api.Search_INSTANCES, is(api.FieldSignalKey, signal))), n)
+	}
+	f.cancel(key)
+	passRetention()
+	require.Empty(t, f.statistics.serving.PagesReached(signal, 0, 1))
+}

@@ -211,7 +211,7 @@ func (st *statistics) advance() {
 			st.startOver()
 		}
 	case st.hasOldRows && st.serving != nil:
-		st.hasOldRows = st.serving.DropBefore(st.state.FirstHour, dropsPerSlice)
+		st.hasOldRows = st.serving.DropBefore(st.state.FirstHour, uint32(st.shard.Passed()/hour), dropsPerSlice, st.shard.IsStored)
 	case st.recounted != nil:
 		st.recount()
 	case st.state.HasErased:

@@ -191,27 +191,6 @@ func (s *sums) rowOf(series int, element uint64) *sum {
 	return row
 }
 
-func (t *Table) addReached(row signalRow, instance uint64) {
-	if row != t.sums.reachedBy {
-		t.flushReached()
-	}
-	t.sums.reachedBy = row
-	t.sums.reached = append(t.sums.reached, instance)
-}
-
-func (t *Table) flushReached() {
-	s := &t.sums
-	if len(s.reached) == 0 {
-		return
-	}
-	key := t.key(uint32(s.reachedBy.hour), rowSignal, s.reachedBy.signal, s.reachedBy.page)
-	s.reached = decodeNumbers(s.reached, t.rows.Get(key))
-	slices.Sort(s.reached)
-	s.encoded = appendNumbers(s.encoded[:0], slices.Compact(s.reached))
-	t.rows.Put(key, s.encoded)
-	s.reached = s.reached[:0]
-}
-
 // Flush writes what has been added.
 func (t *Table) Flush() {
 	t.flushReached()

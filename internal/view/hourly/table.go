@@ -14,7 +14,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 2
+const Format = 3
 
 const table = store.Local | store.Ordered | 2
 
@@ -24,7 +24,8 @@ const (
 	rowRuns        = 1 // definition, element → api.Runs
 	rowValues      = 2 // definition, variable → valueList
 	rowRunsOfValue = 3 // definition, variable, element, value → api.Runs
-	rowSignal      = 4 // signal, page of the index → keys of instances
+	rowReached     = 4 // signal, page of the index → keys of instances; see reached.go
+	rowReview      = 5 // signal, page of the index → nothing
 
 	// hourAt and fieldsAt are where a key has its hour, and what follows its kind.
 	hourAt, fieldsAt = 5, 10
@@ -72,7 +73,7 @@ func variableID(name string) uint64 { return xxhash.Sum64String(name) | 1 }
 
 // NextHour returns the first hour from one on that has rows. Hours count from the Unix epoch.
 func (t *Table) NextHour(from uint32) (hour uint32, ok bool) {
-	t.rows.Scan(t.key(from, 0), binary.BigEndian.AppendUint32([]byte{table}, t.generation+1), func(key, _ []byte) bool {
+	t.rows.Scan(t.key(from, 0), t.key(allHours, 0), func(key, _ []byte) bool {
 		hour = binary.BigEndian.Uint32(key[hourAt:])
 		ok = true
 		return false
@@ -119,31 +120,15 @@ func (t *Table) OfValue(c Cell, variable, value string) (runs []byte, known bool
 	return nil, isListed || list.len() < MaxValues
 }
 
-// PagesReached returns the pages of the index that have instances which a signal reached in an hour.
-func (t *Table) PagesReached(hour uint32, signal uint64) (pages []uint64) {
-	t.rows.Scan(t.key(hour, rowSignal, signal), t.key(hour, rowSignal, signal+1), func(key, _ []byte) bool {
-		pages = append(pages, field(key, 1))
+// DropBefore deletes some rows of earlier hours and of earlier generations, and reports whether more remain. Whom a signal has
+// reached is looked at again when the hour next goes, for as long as any of those instances is kept.
+func (t *Table) DropBefore(hour, next uint32, limit int, isKept func(instance uint64) bool) (more bool) {
+	if oldest, ok := t.NextHour(0); ok && oldest < hour {
+		if !t.reviewReached(oldest, max(hour, next), limit, isKept) {
+			index.DropRows(t.rows, []byte{table}, t.key(oldest+1, 0), limit)
+		}
 		return true
-	})
-	return pages
-}
-
-// HasReachedAny reports whether PagesReached would return any.
-func (t *Table) HasReachedAny(hour uint32, signal uint64) (has bool) {
-	t.rows.Scan(t.key(hour, rowSignal, signal), t.key(hour, rowSignal, signal+1), func(_, _ []byte) bool {
-		has = true
-		return false
-	})
-	return has
-}
-
-// AppendReached appends those instances of one page.
-func (t *Table) AppendReached(dst []uint64, hour uint32, signal, page uint64) []uint64 {
-	return decodeNumbers(dst, t.rows.Get(t.key(hour, rowSignal, signal, page)))
-}
-
-// DropBefore deletes some rows of earlier hours and of earlier generations, and reports whether more remain.
-func (t *Table) DropBefore(hour uint32, limit int) (more bool) {
+	}
 	return index.DropRows(t.rows, []byte{table}, t.key(hour, 0), limit) ||
 		index.DropRows(t.rows, keyIn(allGenerations, 0, 0), keyIn(allGenerations, hour, 0), limit)
 }
