@@ -17,6 +17,7 @@ import (
 //
 // Paths are compared after each input, without regard to the order of parallel branches. Once the candidate has a timer
 // that the baseline does not, it may be ahead or behind, so it is then compared with the baseline's whole path.
+// That leaves the order of the moves open, so the flows that were taken are compared at the end; see compare_order.go.
 type comparison struct {
 	*run
 	stubs map[string][]byte
@@ -74,6 +75,9 @@ func (c *comparison) runUntil(until int64) *Finding {
 	}
 	if c.owedInAll > 0 {
 		return c.missing()
+	}
+	if f := c.compareOrder(); f != nil {
+		return f
 	}
 	return c.compareVariables()
 }
@@ -265,8 +269,11 @@ func (c *comparison) isNeutral(m *move) bool {
 	if m.event.Type == "INCIDENT_RAISED" || !c.isNew(m) {
 		return false
 	}
-	element := m.member.Model.Element(m.event.ElementId)
-	return c.stubs[m.event.ElementId] != nil || element.Kind != bpmn.EventGateway && strings.HasSuffix(element.Type, "_GATEWAY")
+	return c.mayPass(m.member.Model.Element(m.event.ElementId))
+}
+
+func (c *comparison) mayPass(added *bpmn.Element) bool {
+	return c.stubs[added.ID] != nil || added.Kind != bpmn.EventGateway && strings.HasSuffix(added.Type, "_GATEWAY")
 }
 
 // missing returns the first move of the baseline that the candidate has not made.

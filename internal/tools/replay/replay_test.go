@@ -292,3 +292,29 @@ func TestAnInstanceThatTerminatedItselfWasNotCanceled(t *testing.T) {
 	e.jump(time.Hour)
 	require.Equal(t, "1 same", outline(e.replay(e.config(model("p", fmt.Sprintf(sketch, "PT2M"))))))
 }
+
+func TestAnotherOrderIsADifferenceWhateverElseChanges(t *testing.T) {
+	const elements = "wait: intermediateCatchEvent; duration PT2H\nnotify: intermediateThrowEvent; signal due\n" +
+		"check: serviceTask; job check\npay: serviceTask; job pay\n"
+	const inOrder = "start -> wait -> notify -> check -> pay -> end"
+	const gateways = "fork: parallelGateway\njoin: parallelGateway\n"
+	const deadlines = "\nlate: boundaryEvent; on check; duration P7D\nlater: boundaryEvent; on pay; duration P7D\nlate -> late-end\nlater -> later-end"
+	sooner := strings.Replace(elements, "PT2H", "PT1H", 1)
+	e := newEngine(t, model("order", elements+inOrder))
+	key := e.start("order", "a", `{}`)
+	e.jump(3 * time.Hour)
+	require.True(t, e.endAt(key, "check", `{}`))
+	require.True(t, e.endAt(key, "pay", `{}`))
+	for candidate, want := range map[string]string{
+		sooner + inOrder + deadlines: "1 same",
+		sooner + gateways + "log: serviceTask; job log\nstart -> wait -> notify -> fork -> check -> join -> pay -> end\nfork -> log -> join": "1 same",
+		sooner + gateways + "start -> wait -> notify -> fork -> check -> join -> end\nfork -> pay -> join":                                   "0 same; 1 DIFFERENT at order/pay: only the record reaches it straight from check",
+		elements + "start -> wait -> check -> pay -> notify -> end" + deadlines:                                                              "0 same; 1 DIFFERENT at order/notify: only the record reaches it straight from wait",
+	} {
+		c := e.config(model("order", candidate))
+		if strings.Contains(candidate, "log:") {
+			c.Stubs = map[string][]byte{"log": []byte(`{}`)}
+		}
+		require.Equal(t, want, outline(e.replay(c)), candidate)
+	}
+}

@@ -50,6 +50,7 @@ type member struct {
 	// recorded is nil if the record has no such instance.
 	recorded *Instance
 	file     *file
+	steps    [][]byte
 	events   []*api.Event
 	waits    map[uint64]*begun
 	// signalled has the pairs of a signal and a wait that have met.
@@ -133,7 +134,9 @@ func (r *run) note(m *member, step []byte) {
 }
 
 func (r *run) noteEvents(m *member, step []byte) {
-	events, err := m.Events(bytes.Clone(step), uint64(len(m.events))+1)
+	step = bytes.Clone(step)
+	m.steps = append(m.steps, step)
+	events, err := m.Events(step, uint64(len(m.events))+1)
 	if err != nil {
 		r.giveUp(m.Instance, "", "a step cannot be read: %v", err)
 	}
