@@ -214,7 +214,7 @@ func TestPagesComeBackToAShardThatWasMissing(t *testing.T) {
 		started = append(started, d.startNamed(fmt.Sprint("o-", i)))
 	}
 	turn := func(ask object) rest.InstancePage {
-		page := answer[rest.InstancePage](d, post(ask, "/v2/process-instances/search"))
+		page := answer[rest.InstancePage](d, post(ask, "/v2/process-instances/search?allowPartial=%t", ask["sort"] != nil))
 		ask["page"] = object{"after": page.Page.EndCursor}
 		return page
 	}

@@ -194,7 +194,7 @@ func (s *Shard) SignalMayLag(key uint64, hasUnlogged bool) bool {
 // taken to others, so it begins another history for every older instance. That is named by the last block of keys that it has skipped,
 // which differs even between two restores of one backup.
 func (s *Shard) journalPage(i *instances.Instance, op *api.GetJournal) *api.Response {
-	page := &api.Journal{JournalVersion: i.Version, Ended: i.State.Ended()}
+	page := &api.Journal{JournalVersion: i.Version}
 	if s.instances.PredatesRollback(i.Key) {
 		page.History = s.Meta.SkippedBlock
 	}
@@ -206,5 +206,6 @@ func (s *Shard) journalPage(i *instances.Instance, op *api.GetJournal) *api.Resp
 		return api.Failure(api.Code_INVALID_STATE, "the journal ends at version %d, so the next is not %d", i.Version, op.From)
 	}
 	page.Events = s.instances.Events(i, max(1, op.From), min(cmp.Or(int(op.Limit), eventsPerPage), maxEventsPerPage))
+	page.Ended = i.State.Ended() && max(1, op.From)+uint64(len(page.Events)) > i.Version
 	return &api.Response{Result: &api.Response_Journal{Journal: page}}
 }

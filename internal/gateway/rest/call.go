@@ -36,6 +36,8 @@ type call struct {
 	problem   *Problem
 	// arrangement is nil unless the call is a search that this gateway has to sort or to skip in.
 	arrangement *arrangement
+	// isSorted says that the call is a search that has asked for an order.
+	isSorted bool
 	// response is kept here until the server comes back to a prompt call.
 	response *api.Response
 }

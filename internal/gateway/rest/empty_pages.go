@@ -14,7 +14,8 @@ import (
 
 // Camunda's clients take an empty page to mean that nothing matches, or nothing more. A shard gives one whenever its time is over,
 // and one that does not answer gives none at all. So under /v2 the node reads on until it has an item or the end, and
-// otherwise refuses. A client that looks at hasMore and missingShards can ask for each page as it comes.
+// otherwise refuses. They also take a sorted page to have the first items, so it refuses one that lacks a shard.
+// A client that looks at hasMore and missingShards can ask for each page as it comes.
 
 const allowPartial = "allowPartial"
 
@@ -61,6 +62,10 @@ func (c *call) answer(req *api.Request) *api.Response {
 		resp = c.answerArranged(op)
 	} else {
 		resp = c.readOn(op)
+	}
+	if missing := resp.GetFound().GetCoverage().GetMissingShards(); len(missing) > 0 && c.isSorted && c.takesEmptyForNone() {
+		return api.Failure(api.Code_UNAVAILABLE, "the shards %v did not answer, or are rebuilding their views, and may have items that come first in this order: "+
+			"try again, or send allowPartial=true", missing)
 	}
 	if page := resp.GetFound(); page != nil && len(page.Items) == 0 && c.takesEmptyForNone() {
 		c.failIfEmptyByChance(0, page.Coverage.GetMissingShards())

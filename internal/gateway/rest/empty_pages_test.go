@@ -110,3 +110,15 @@ func TestNoPageIsEmptyOnlyBecauseAShardIsMissing(t *testing.T) {
 		require.Equal(t, http.StatusOK, postTo(t, slowShards{isMissing: true}, "/v2/process-instances/search?allowPartial=true", body).Code, body)
 	}
 }
+
+func TestASortedPageThatLacksAShardIsRefused(t *testing.T) {
+	shards := slowShards{isMissing: true, hasMatch: true}
+	for _, field := range []string{"businessId", "startDate", "endDate"} {
+		for _, filter := range []string{`{}`, `{"state": "COMPLETED"}`} {
+			body := `{"filter": ` + filter + `, "sort": [{"field": "` + field + `"}]}`
+			require.Equal(t, http.StatusServiceUnavailable, postTo(t, shards, "/v2/process-instances/search", body).Code, body)
+			require.Equal(t, http.StatusOK, postTo(t, shards, "/v2/process-instances/search?allowPartial=true", body).Code, body)
+		}
+	}
+	require.Equal(t, http.StatusOK, postTo(t, shards, "/v2/process-instances/search", "{}").Code)
+}

@@ -52,6 +52,7 @@ func ownOrderOf(kind api.Search_Kind) string {
 
 // arrange reads a search's order and offset. It leaves what the shards cannot serve in c.arrangement.
 func (c *call) arrange(op *api.Search, sort []sorting, skip int, before bool) {
+	c.isSorted = len(sort) > 0
 	a := arrangement{skip: skip, before: before}
 	byEnd := op.Kind == api.Search_INSTANCES && len(sort) == 1 && sort[0].Field == api.FieldEndDate
 	switch {
