@@ -42,8 +42,9 @@ func (r *replica) contents() (all []byte) {
 type history struct {
 	*cluster
 	*rand.Rand
-	retention time.Duration
-	runs      []*historyRun
+	// longestNow is the longest retention that has held at this instant.
+	retention, longestNow time.Duration
+	runs                  []*historyRun
 }
 
 type historyRun struct {
@@ -55,7 +56,9 @@ type historyRun struct {
 	journal string
 	// dueAt is when a sweep next looks at it.
 	dueAt int64
-	gone  bool
+	// keptFor is the longest retention that has held since its end.
+	keptFor time.Duration
+	gone    bool
 }
 
 func (run *historyRun) secret() []byte { return []byte("secret-" + run.id + "-") }
@@ -72,6 +75,7 @@ func (h *history) end(run *historyRun) {
 	h.must("cancel", "", cancel(run.key))
 	run.endedAt = h.now
 	run.dueAt = h.now + h.retention.Milliseconds()
+	run.keptFor = max(h.retention, h.longestNow)
 	run.journal = fmt.Sprint(h.journal(run.key, 1))
 }
 
@@ -85,10 +89,11 @@ func (h *history) eraseRun(run *historyRun) {
 // pass lets whole seconds pass, and works out what has expired.
 func (h *history) pass(seconds int) {
 	h.now += int64(seconds) * state.Second
+	h.longestNow = 0
 	h.settle()
 	for _, run := range h.runs {
 		if run.endedAt != 0 && run.dueAt < h.now {
-			until := run.endedAt + h.retention.Milliseconds()
+			until := run.endedAt + run.keptFor.Milliseconds()
 			run.gone = run.gone || until <= h.now
 			run.dueAt = until
 		}
@@ -170,7 +175,11 @@ func (h *history) act() {
 	case n < 393:
 		h.home(run.key).restart()
 	case n < 395:
+		h.longestNow = max(h.longestNow, h.retention)
 		h.retention = time.Duration(5+h.IntN(200)) * time.Second
+		for _, run := range h.runs {
+			run.keptFor = max(run.keptFor, h.retention)
+		}
 		h.configure(time.Minute, h.retention)
 	case n < 396:
 		h.splitAny()
