@@ -27,7 +27,8 @@ func TestACallerIsNotPresentIfTheResetOfItsCallIsStillUnread(t *testing.T) {
 		f, err := frames.ReadFrame()
 		require.NoError(t, err)
 		if ping, ok := f.(*http2.PingFrame); ok {
-			if pings++; pings == 1 {
+			pings++
+			if pings == 1 {
 				require.NoError(t, frames.WriteRSTStream(1, http2.ErrCodeCancel))
 				require.False(t, <-reports)
 			}

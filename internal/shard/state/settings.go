@@ -29,7 +29,8 @@ func (s *State) UpdateSettings(settings *record.Settings) {
 		former = append(former, &record.FormerSettings{DedupWindow: old.DedupWindow, Retention: old.Retention, Until: s.Meta.Now})
 	}
 	if len(former) > maxFormerSettings {
-		a, b := former[0], former[1]
+		a := former[0]
+		b := former[1]
 		former[1] = &record.FormerSettings{DedupWindow: max(a.DedupWindow, b.DedupWindow), Retention: max(a.Retention, b.Retention), Until: b.Until}
 		former = former[1:]
 	}

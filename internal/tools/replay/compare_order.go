@@ -64,7 +64,7 @@ func (c *comparison) compareFlows(m, twin *member) *Finding {
 	isCertain := func(id string) bool {
 		return isPassed(id) && (len(ours[id]) == 1 || len(m.Model.Element(id).Incoming) == 1 || m.Model.Element(id).Kind == bpmn.ParallelGateway)
 	}
-	var doubt *Finding
+	var uncertainty *Finding
 	for _, e := range twin.Model.Elements {
 		next := ours.after(e.ID, isPassed)
 		for _, id := range theirs[e.ID] {
@@ -82,10 +82,10 @@ func (c *comparison) compareFlows(m, twin *member) *Finding {
 			case later[id]:
 			case ours.after(e.ID, isCertain)[id]:
 				return different(m.Model.ID, id, "only the candidate reaches it from "+e.ID)
-			case doubt == nil:
-				doubt = undecided(m.Model.ID, id, "several paths share a new gateway, so replay cannot tell whether it comes after "+e.ID)
+			case uncertainty == nil:
+				uncertainty = undecided(m.Model.ID, id, "several paths share a new gateway, so replay cannot tell whether it comes after "+e.ID)
 			}
 		}
 	}
-	return doubt
+	return uncertainty
 }
