@@ -35,7 +35,7 @@ func TestACallThatAnOlderVersionCannotMapIsAnIncidentOfItsInstance(t *testing.T)
 		"no context for its key":  {noContext, byBooking},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newRigForMegabytes(t)
 			r.scanning("scan", c.old)
 			key := r.start("p", parcelA)
 			r.redirectingTo("scan", c.latest)
