@@ -50,7 +50,6 @@ func TestAHolderOnTheLastReleaseHoldsAnUpgradeBackWhileItIsDead(t *testing.T) {
 	require.EqualValues(t, record.ClusterVersion-1, c.endpoint(0).cluster().ClusterVersion, "it holds while it runs")
 	holder.Kill()
 	c.awaitGivenUp()
-	// require.Never would leave its last request running after the test.
 	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
 		require.EqualValues(t, record.ClusterVersion-1, c.endpoint(0).cluster().ClusterVersion)
 	}
