@@ -2,8 +2,6 @@
 
 package node
 
-func preferHugePages(int) {}
-
 // ShareCores does nothing except on Linux.
 func ShareCores() {}
 

@@ -17,6 +17,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/spread"
 )
 
 // TestRandomModels runs models with every element under a seed's faults. The rules of
@@ -51,7 +52,7 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		}
 	})
 	t.Logf("events: %v", seen)
-	if *onlySeed == 0 && count >= 50 {
+	if seen, whole := spread.Total(t, seen); whole && *onlySeed == 0 && count >= 50 {
 		require.Subset(t, slices.Collect(maps.Keys(seen)), strings.Fields(`INSTANCE_COMPLETED INSTANCE_MODIFIED INSTANCE_MIGRATED WAIT_CLOSED
 			JOIN_OPENED FLOWS_DISCARDED MULTI_INSTANCE_COMPLETED MULTI_INSTANCE_TERMINATED COMPLETION_CONDITION_MET ERROR_CAUGHT ESCALATION_CAUGHT
 			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED

@@ -6,15 +6,14 @@ import (
 	"io"
 	"maps"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/platform/machine"
 	"github.com/millrace-io/millrace/internal/testing/short"
+	"github.com/millrace-io/millrace/internal/testing/spread"
 )
 
 var (
@@ -24,14 +23,6 @@ var (
 	showLogs  = flag.Bool("log", false, "print the logs of the nodes and the faults")
 )
 
-func TestMain(m *testing.M) {
-	// A run's heap is small and its garbage is not.
-	debug.SetGCPercent(800)
-	// But when several large clusters run at once, nine times their heaps is more than the machine has.
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), machine.Own().Memory/2))
-	os.Exit(m.Run())
-}
-
 func logs() io.Writer {
 	if *showLogs {
 		return os.Stdout
@@ -40,6 +31,7 @@ func logs() io.Writer {
 }
 
 // seeds returns so many from -first-seed on and as many with write sets, or the one that -seed names.
+// In a test that is run in parts, it returns this part's.
 func seeds(count uint64) (all []uint64) {
 	if *onlySeed != 0 {
 		return []uint64{*onlySeed}
@@ -47,7 +39,7 @@ func seeds(count uint64) (all []uint64) {
 	for i := range count {
 		all = append(all, *firstSeed+i, writeSetSeeds+*firstSeed+i)
 	}
-	return all
+	return spread.Share(all)
 }
 
 func TestSeeds(t *testing.T) {
@@ -106,7 +98,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		}
 	})
 	t.Logf("faults: %v\ncases: %v\nwith a live majority, the latest timer: %d ms, the longest wait: %d ms", struck, cases, latest, longest)
-	if *onlySeed == 0 && count >= 100 {
+	if cases, whole := spread.Total(t, cases); whole && *onlySeed == 0 && count >= 100 {
 		maps.DeleteFunc(cases, func(_ string, n int) bool { return n > 0 })
 		require.Subset(t, slices.Concat(scriptedRules, rulesOutOfReach), slices.Collect(maps.Keys(cases)), "these rules had no case")
 	}

@@ -1,4 +1,4 @@
-package node
+package machine
 
 import (
 	"os"
@@ -34,7 +34,7 @@ func TestAskingForHugePagesDoesNotMakeTheHeapResident(t *testing.T) {
 
 	const heap = 512 << 20
 	before := residentBytes(t)
-	preferHugePages(heap)
+	PreferHugePages(heap)
 	require.Less(t, residentBytes(t)-before, heap/4)
 }
 
