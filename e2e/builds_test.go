@@ -80,6 +80,19 @@ func buildRaising(t *testing.T, constant string, value int) string {
 	return built
 }
 
+// `make test` also runs this in its first stage, so that the tests which use these builds find them in Go's cache.
+func TestTheRaisedBuildsRun(t *testing.T) {
+	t.Parallel()
+	for version, build := range map[int]string{
+		record.ClusterVersion + 1: buildNextRelease(t),
+		record.ClusterVersion:     buildRaising(t, "RulesRevision", record.RulesRevision),
+	} {
+		output, err := exec.Command(build, "--version").Output()
+		require.NoError(t, err)
+		require.Contains(t, string(output), fmt.Sprintf("cluster version %d,", version))
+	}
+}
+
 func TestDataOfAnotherRevisionOfTheRulesIsRefusedUnchanged(t *testing.T) {
 	t.Parallel()
 	unreleased := buildRaising(t, "RulesRevision", record.RulesRevision)

@@ -48,6 +48,35 @@ func (d endpoint) repeat(callers int, r request, goOn func(status int, body []by
 	all.Wait()
 }
 
+// loadStorm returns a node with so many instances, whose timers are all due at one moment at least ten seconds ahead.
+// That moment is in the model, so a machine that is too slow for it begins again, on a new node and with a later one.
+func loadStorm(t *testing.T, cores []int, timers int) (d endpoint, due time.Time, started [][]byte) {
+	for lead := 45 * time.Second; ; lead *= 2 {
+		c := launch(t, localcluster.Config{Nodes: 1, CPUs: cores, Flags: []string{"--memory", "4GiB"}})
+		d = c.endpoint(0)
+		due = time.Now().Add(lead)
+		d.must(deployment(
+			string(bpmntest.Sketch("nap", "doze: intermediateCatchEvent; date "+due.UTC().Format(time.RFC3339Nano)+"\nstart -> doze -> end")),
+			string(bpmntest.Sketch("busy", "work: scriptTask; script n =count(for i in 1..3000 return i)\nstart -> work -> end"))))
+		var mu sync.Mutex
+		started = nil
+		d.repeat(200, post(object{"processDefinitionId": "nap"}, "/v2/process-instances"), func(status int, body []byte) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if status == http.StatusOK {
+				started = append(started, body)
+			}
+			return len(started) < timers && time.Until(due) > 10*time.Second
+		})
+		if len(started) >= timers {
+			return d, due, started
+		}
+		t.Logf("only %d instances were started for a storm in %s", len(started), lead)
+		require.Less(t, lead, hangTimeout, "the test needs the whole storm")
+		c.killAll()
+	}
+}
+
 func TestAStormOfTimersIsOnTimeBesideCallersThatNeverPause(t *testing.T) {
 	const timers = 120_000
 	if *restlessCallers == 0 {
@@ -67,24 +96,9 @@ func TestAStormOfTimersIsOnTimeBesideCallersThatNeverPause(t *testing.T) {
 		"reads":          {get("/v2/process-instances/12345"), []int{http.StatusNotFound}, []int{http.StatusServiceUnavailable}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := launch(t, localcluster.Config{Nodes: 1, CPUs: cores[:1], Flags: []string{"--memory", "4GiB"}}).endpoint(0)
-			due := time.Now().Add(45 * time.Second)
-			d.must(deployment(
-				string(bpmntest.Sketch("nap", "doze: intermediateCatchEvent; date "+due.UTC().Format(time.RFC3339Nano)+"\nstart -> doze -> end")),
-				string(bpmntest.Sketch("busy", "work: scriptTask; script n =count(for i in 1..3000 return i)\nstart -> work -> end"))))
-			var mu sync.Mutex
-			var started [][]byte
-			d.repeat(200, post(object{"processDefinitionId": "nap"}, "/v2/process-instances"), func(status int, body []byte) bool {
-				mu.Lock()
-				defer mu.Unlock()
-				if status == http.StatusOK {
-					started = append(started, body)
-				}
-				return len(started) < timers && time.Until(due) > 10*time.Second
-			})
-			require.GreaterOrEqual(t, len(started), timers, "the test needs the whole storm")
-
+			d, due, started := loadStorm(t, cores[:1], timers)
 			time.Sleep(time.Until(due) - 8*time.Second)
+			var mu sync.Mutex
 			answers := map[int]int{}
 			d.repeat(*restlessCallers, flood.request, func(status int, _ []byte) bool {
 				mu.Lock()

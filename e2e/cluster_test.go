@@ -30,23 +30,35 @@ import (
 const hangTimeout = 2 * time.Minute
 
 // coresPerTest keeps tests from starving each other's nodes, which would take that for a fault.
-const coresPerTest = 4
+const coresPerTest = 2
 
+var givenProgram = flag.String("program", "", "the program to test, such as the one that is shipped (default: build one)")
+
+// binary is a copy of that program, in a folder where tests can put the earlier releases beside it.
 var binary string
 
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", fmt.Sprint(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	tests := runtime.GOMAXPROCS(0) / coresPerTest
+	if race {
+		tests /= 2
+	}
+	if err := flag.Set("test.parallel", fmt.Sprint(max(1, tests))); err != nil {
 		panic(err)
 	}
+	flag.Parse()
 	dir, err := os.MkdirTemp("", "millrace-e2e-")
 	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "millrace")
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	if output, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", binary, "../cmd/millrace").CombinedOutput(); err != nil {
+	provide := exec.Command("go", "build", "-pgo=off", fmt.Sprint("-race=", race), "-o", binary, "../cmd/millrace")
+	if *givenProgram != "" {
+		provide = exec.Command("cp", *givenProgram, binary)
+	}
+	if output, err := provide.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v: %s", err, output))
 	}
 	m.Run()

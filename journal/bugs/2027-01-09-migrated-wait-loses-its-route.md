@@ -23,6 +23,6 @@ and would take it again after a reset of offsets. `TestARepeatCompletesAHalfStor
 
 **Fix.** A migration that would leave a wait with another route than its element's is refused, and the further messages are gone. A wait that an earlier release has left so is opened anew after the upgrade, or gets an incident if its key cannot be evaluated. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
-**Test.** `TestAMigratedWaitGoesByItsPresentConnector`, `TestAWaitIsNotMappedToASiblingWithAnotherMessage`, `TestAnInstanceCanMoveToAnotherWebhookMessageAndKey`, and `e2e/testdata/open/upgrade/migrated_wait_loses_its_route.py`, whose case `starved` gets nothing under a46fcb10.
+**Test.** `TestAMigratedWaitGoesByItsPresentConnector`, `TestAWaitIsNotMappedToASiblingWithAnotherMessage`, `TestAnInstanceCanMoveToAnotherWebhookMessageAndKey`, and `e2e/testdata/upgrade/migrated_wait_loses_its_route.py`, whose case `starved` gets nothing under a46fcb10.
 
 **Cost.** A sender that uses the API must follow such a wait to its new name and key.

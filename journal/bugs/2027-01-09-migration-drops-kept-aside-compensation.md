@@ -8,4 +8,4 @@
 
 **Fix and cost.** It treats them as any others, and is refused if one would be lost. A migration under an earlier release kept only what it mapped.
 
-**Test.** `e2e/testdata/open/upgrade/old_event_subprocess_dropped.py`.
+**Test.** `e2e/testdata/upgrade/old_event_subprocess_dropped.py`.

@@ -14,4 +14,4 @@ An earlier time could give a wait a message from before its own cause, since not
 **Mended.** Each token that the first release left counts from the event that moved it, and the journal is folded anew where a snapshot has lost that time (`shard/calltrees/thaw.go`).
 The other differences in the comparison are choices that the first release had journalled already, and P4 keeps those. That is argued, and the comparison was not run again.
 
-**Tests.** `e2e/testdata/open/upgrade/old_backlog_ends_differently.py`, and `old_backlog_in_snapshot.py` and `old_suspension_misses_message.py` beside it.
+**Tests.** `e2e/testdata/upgrade/old_backlog_ends_differently.py`, and `old_backlog_in_snapshot.py` and `old_suspension_misses_message.py` beside it.

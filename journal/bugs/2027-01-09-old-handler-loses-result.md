@@ -10,4 +10,4 @@
 
 **Cost.** A flag in that event.
 
-**Test.** `e2e/testdata/open/upgrade/old_subprocess_lacks_variables.py`.
+**Test.** `e2e/testdata/upgrade/old_subprocess_lacks_variables.py`.

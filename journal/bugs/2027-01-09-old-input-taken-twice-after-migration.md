@@ -11,6 +11,6 @@ A call from after the upgrade is taken once.
 
 **Fix.** That migration is refused. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
-**Test.** `e2e/testdata/open/upgrade/old_input_taken_twice_after_migration.py`, through a real upgrade.
+**Test.** `e2e/testdata/upgrade/old_input_taken_twice_after_migration.py`, through a real upgrade.
 
 **Cost.** Renaming a message takes two migrations.

@@ -21,4 +21,4 @@ An old migration carries dropped completions over by element id. See [the decisi
 **The export's wrong variable** had another cause. The first release could give a message back to the front of the inbox (`MESSAGE_RETURNED`), and `millrace_variables` paired the nth `MESSAGE_CONSUMED` with the nth arrival all the same.
 Two instances of the frozen corpus have such a return. The view now follows it, which also mends the rows that are exported already. Attaching the variables in the feed would not have, and would need a replay for each such event. `TestPostgresFoldsAMessageThatTheFirstReleaseReturned` shows it.
 
-**Tests.** In `e2e/testdata/open/upgrade`: `old_instances_lack_data.py` and `old_subprocess_lacks_variables.py` for the first, and `old_event_subprocess_uncompensated.py`, `old_event_subprocess_dropped.py` and `old_event_subprocess_migrated.py` for the second.
+**Tests.** In `e2e/testdata/upgrade`: `old_instances_lack_data.py` and `old_subprocess_lacks_variables.py` for the first, and `old_event_subprocess_uncompensated.py`, `old_event_subprocess_dropped.py` and `old_event_subprocess_migrated.py` for the second.

@@ -13,6 +13,6 @@ lose every new call to which an old version gives a used id, as [ea5388cd did](2
 
 **Fix.** Going back to the first id is refused, also against versions that an earlier release deployed. An input has the id of the newest version that takes it, which is the one that 41c8fb7b stored it under. See [the decision](../2027-01-10-fixed-identity-and-route.md).
 
-**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`, `TestACallThatOnlyAnOlderVersionTakesKeepsThatVersionsID`, and the end of `e2e/testdata/open/upgrade/migrated_wait_loses_its_route.py`.
+**Test.** `TestARepeatAddsNothingToAMessageThatAnEarlierReleaseStoredForAllVersions`, `TestACallThatOnlyAnOlderVersionTakesKeepsThatVersionsID`, and the end of `e2e/testdata/upgrade/migrated_wait_loses_its_route.py`.
 
 **Cost.** Versions that share a message, a key and an input share its id.

@@ -13,4 +13,4 @@ With `--dedup-window 30s`, it answered 404 for all eight keys 45 s later, while 
 
 **Fix.** A search or a batch operation that could miss such a delivery is refused. See [the design](../2027-01-10-answers-that-do-not-mislead.md).
 
-**Test.** `e2e/testdata/open/upgrade/signal_event_without_key.py`.
+**Test.** `e2e/testdata/upgrade/signal_event_without_key.py`.

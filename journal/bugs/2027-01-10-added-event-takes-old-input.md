@@ -9,4 +9,4 @@ It takes 2 again from the buffer, and 1 when that is repeated. `a46fcb10` does t
 
 **Fix.** A shard keeps the time of its conversion to format 5, and [refuses such a migration](../2027-01-10-old-repeats-run-out.md) until the message's time to live and a dedup window have passed.
 
-**Tests.** `added_event_takes_old_input.py` in `e2e/testdata/open/upgrade` failed before. `added_event_after_window.py` shows that the refusal ends.
+**Tests.** `added_event_takes_old_input.py` in `e2e/testdata/upgrade` failed before. `added_event_after_window.py` shows that the refusal ends.

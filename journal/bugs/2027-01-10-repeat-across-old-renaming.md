@@ -8,6 +8,6 @@
 
 **Fix.** The switch [waits after such a change](../2027-01-10-old-repeats-run-out.md), and a backup is refused. Both go on only with `--accept-old-repeats`.
 
-**Tests.** `repeat_across_old_renaming.py` and `restore_after_old_renaming.py` in `e2e/testdata/open/upgrade` try renamings.
+**Tests.** `repeat_across_old_renaming.py` and `restore_after_old_renaming.py` in `e2e/testdata/upgrade` try renamings.
 `late_repeat_across_old_change.py` and `late_restore_after_old_change.py` try them after the dedup window. Each failed before.
 `TestOnlyAChangeThatMovesCallsIsARedirection` has keys, ids, conditions and deletions.

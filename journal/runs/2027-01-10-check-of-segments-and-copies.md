@@ -1,7 +1,7 @@
 # An independent check of segments, packed variables and copies
 
 2027-01-10, from "Record what keeping write sets costs, and the runs under faults" on. The nodes were real processes on loopback that shared four
-cores, with `--cores 1 --memory 512MiB`. The scripts were built on `e2e/testdata/open/rig.py`, and were not kept. No loss or wrong answer of the engine was found.
+cores, with `--cores 1 --memory 512MiB`. The scripts were built on `e2e/testdata/rig.py`, and were not kept. No loss or wrong answer of the engine was found.
 
 ## What held
 

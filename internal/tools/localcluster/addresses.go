@@ -74,26 +74,45 @@ func (p Ports) addresses(nodes int) ([]Addresses, error) {
 	return all, checkFree(all)
 }
 
-// reserveAddresses claims a block by listening on its first port, which the
-// kernel grants to one process only and takes back however that process ends.
-func reserveAddresses(nodes int) ([]Addresses, io.Closer, error) {
+// reserveBlock claims a block by listening on its first port, which the kernel grants to one process only and takes
+// back however that process ends. It tries blocks until place finds its addresses free among the ports from first on.
+func reserveBlock(place func(block, first int) []Addresses) ([]Addresses, io.Closer, error) {
 	for _, block := range rand.Perm(blocks) {
 		base := firstBlockPort + block*blockSize
 		claim, err := net.Listen("tcp", hostPort("127.0.0.1", base))
 		if err != nil {
 			continue
 		}
-		all := make([]Addresses, nodes)
-		for i := range all {
-			port := base + 1 + i*portsPerNode
-			all[i] = addressesOn(loopbackHost(block, i), port, port+1, port+2)
-		}
-		if checkFree(all) == nil {
+		if all := place(block, base+1); checkFree(all) == nil {
 			return all, claim, nil
 		}
 		claim.Close()
 	}
 	return nil, nil, fmt.Errorf("%w in each of the %d blocks for local clusters: stop one of them", ErrPortTaken, blocks)
+}
+
+func reserveAddresses(nodes int) ([]Addresses, io.Closer, error) {
+	return reserveBlock(func(block, first int) []Addresses {
+		return consecutive(nodes, first, func(node int) string { return loopbackHost(block, node) })
+	})
+}
+
+// ReservePorts claims a block of ports of 127.0.0.1 for a program that starts nodes by itself, and returns the first.
+func ReservePorts() (first int, claim io.Closer, err error) {
+	_, claim, err = reserveBlock(func(_, from int) []Addresses {
+		first = from
+		return consecutive(maxNodes, from, func(int) string { return "127.0.0.1" })
+	})
+	return first, claim, err
+}
+
+func consecutive(nodes, first int, host func(node int) string) []Addresses {
+	all := make([]Addresses, nodes)
+	for i := range all {
+		port := first + i*portsPerNode
+		all[i] = addressesOn(host(i), port, port+1, port+2)
+	}
+	return all
 }
 
 func checkFree(all []Addresses) error {

@@ -20,7 +20,7 @@ func run(t *testing.T, tags string, cfg Config) *check.Report {
 	cfg.Progress = t.Output()
 	cfg.Rate = 30
 	cfg.Seed = 1
-	output, err := exec.Command("go", "build", "-tags", tags, "-o", cfg.Binary, "../../../cmd/millrace").CombinedOutput()
+	output, err := exec.Command("go", "build", "-pgo=off", "-tags", tags, "-o", cfg.Binary, "../../../cmd/millrace").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, Record(t.Context(), cfg))
 	report, err := Check(filepath.Join(cfg.Dir, RecordFile), "")

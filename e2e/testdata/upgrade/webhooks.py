@@ -1,7 +1,7 @@
 """Models with the Webhook connector, and calls to them."""
 from lib import *
 
-WEBHOOK_PORT = 8085
+WEBHOOK_PORT = PORT + 5  # Between the ports of two nodes.
 
 
 def hook(id: str, **more: str) -> str:
@@ -18,7 +18,8 @@ ON_MESSAGE = '<messageEventDefinition messageRef="m"/>'
 
 
 def connect(c: Cluster) -> subprocess.Popen:
-    running = subprocess.Popen([rig.BIN, "connect", "--grpc-address", f"127.0.0.1:{c.grpc(0)}", "--status-listen", "127.0.0.1:0"], stderr=subprocess.DEVNULL)
+    running = subprocess.Popen([rig.BIN, "connect", "--grpc-address", f"127.0.0.1:{c.grpc(0)}", "--status-listen", "127.0.0.1:0",
+                                "--webhook-listen", f"127.0.0.1:{WEBHOOK_PORT}"], stderr=subprocess.DEVNULL)
     atexit.register(running.kill)
     return running
 
