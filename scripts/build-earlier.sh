@@ -8,10 +8,13 @@
 # Without that history this exits with 3. GOOS, GOARCH and GOFLAGS have their usual meaning.
 set -eu
 if [ $# = 1 ]; then
-	"$0" "$1" d213cb1031137f97c36628355de8599023340413 millrace-v1
-	"$0" "$1" 08d4450cecb021375962af723cdb66bc15724d2c millrace-v2
-	"$0" "$1" 02d629567b2f3563c89ce8415192f034bacbd7c1 millrace-v3
-	exec "$0" "$1" 29e189dce82980cd8b5fa4581076d3b0325058ac millrace-v4
+	# The first puts the libraries into Go's cache, and the others then build side by side.
+	"$0" "$1" 29e189dce82980cd8b5fa4581076d3b0325058ac millrace-v4
+	exec xargs -n 2 -P 3 "$0" "$1" <<-END
+		d213cb1031137f97c36628355de8599023340413 millrace-v1
+		08d4450cecb021375962af723cdb66bc15724d2c millrace-v2
+		02d629567b2f3563c89ce8415192f034bacbd7c1 millrace-v3
+	END
 fi
 commit=$2
 name=$3
