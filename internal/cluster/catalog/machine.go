@@ -175,9 +175,6 @@ func (m *StateMachine) Lead() {
 // Follow implements replica.StateMachine.
 func (m *StateMachine) Follow() { m.rebalancer = nil }
 
-// Seal implements replica.StateMachine. All of the catalog is in its rows.
-func (m *StateMachine) Seal() {}
-
 // commit makes a new change.
 func (m *StateMachine) commit(change *record.Change) {
 	m.identify(change)

@@ -25,8 +25,6 @@ type StateMachine interface {
 	// Follow says that it no longer leads. It is called before any entry of a later leader is applied, and when the group is sealed.
 	// It must not use the store, which may have failed.
 	Follow()
-	// Seal says that the group has ended, and its successors go on from its rows. No other method is called after it.
-	Seal()
 }
 
 // A Reply is called once with the outcome of a call, on any loop.

@@ -49,7 +49,6 @@ func (a *applier) applyDecision(entry []byte) {
 	a.store.Put([]byte{tableDecision}, entry)
 	if decision.Sealed {
 		a.stopLeading()
-		a.machine.Seal()
 	}
 	a.postToControl(func(r *Replica) {
 		r.decision = decision
