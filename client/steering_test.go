@@ -104,6 +104,18 @@ func TestTheCallsOfASilentNodeAreSoonRepeatedThroughAnother(t *testing.T) {
 	})
 }
 
+func TestASilentNodeIsLeftWhicheverOthersAreSilentToo(t *testing.T) {
+	for sound := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			c, nodes := pacedCluster(t, 10*time.Millisecond)
+			c.offer(t, time.Second)
+			nodes[(sound+1)%3].freeze(3 * time.Second)
+			nodes[(sound+2)%3].freeze(3 * time.Second)
+			require.Less(t, c.offer(t, 4*time.Second), 500*time.Millisecond)
+		})
+	}
+}
+
 func publishBriefly(ctx context.Context, c *testCluster) error {
 	_, err := c.Publish(ctx, client.PublishRequest{Name: "paid"})
 	return err

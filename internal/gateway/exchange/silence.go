@@ -1,15 +1,17 @@
 package exchange
 
 import (
+	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 // A call may be slow because its shard is, and repeating it would then only add load. So a pool asks the node itself, with an
-// empty request that costs nothing to refuse. It asks a second node too, since it may be this process or its network that has stalled.
+// empty request that costs nothing to refuse. It asks the other nodes too, since it may be this process or its network that has stalled.
 const (
 	// A line is examined once it has left a brief call without any response for quietFor.
 	quietFor = 30 * time.Millisecond
-	// It is silent if it has sent nothing minSilence after the second node's answer, or silenceFactor times its usual latency or that node's.
+	// It is silent if it has sent nothing minSilence after the first answer of another node, or silenceFactor times its usual latency or that node's.
 	minSilence, silenceFactor = 60 * time.Millisecond, 3
 	// probeTimeout and probeInterval are for a line that is down.
 	probeTimeout, probeInterval = 10 * time.Second, 100 * time.Millisecond
@@ -46,13 +48,8 @@ func (p *Pool) findSilent() {
 func (p *Pool) examine(at int, s *stream, usual time.Duration) {
 	line := p.lines[at]
 	defer line.examined.Store(false)
-	witness := p.lines[p.Prefer(at+1)]
-	if witness.Address == line.Address || witness.down.Load() {
-		return
-	}
 	began := time.Now()
-	go line.answersProbe()
-	if !witness.answersProbe() {
+	if !p.awaitWitness(line, s, began) {
 		return
 	}
 	deadline := time.Now().Add(max(minSilence, silenceFactor*max(usual, time.Since(began))))
@@ -68,6 +65,35 @@ func (p *Pool) examine(at int, s *stream, usual time.Duration) {
 	if p.breaksOff {
 		s.breakOff()
 	}
+}
+
+// awaitWitness probes a line and the others, twice as many at each look, since any of them may be silent too. It reports whether another
+// node has answered while the line has not.
+func (p *Pool) awaitWitness(line *pooled, s *stream, began time.Time) bool {
+	witnesses := slices.DeleteFunc(slices.Clone(p.lines), func(other *pooled) bool { return other.Address == line.Address || other.down.Load() })
+	if len(witnesses) == 0 {
+		return false
+	}
+	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	go line.answersProbe()
+	answers := make(chan bool, len(witnesses))
+	unasked := witnesses
+	for failed := 0; failed < len(witnesses) && !s.hasHeardSince(began); {
+		next := min(len(witnesses)-len(unasked)+1, len(unasked))
+		for _, witness := range unasked[:next] {
+			go func() { answers <- witness.answersProbe() }()
+		}
+		unasked = unasked[next:]
+		select {
+		case answered := <-answers:
+			if answered {
+				return true
+			}
+			failed++
+		case <-time.After(lookEvery):
+		}
+	}
+	return false
 }
 
 func (s *stream) hasHeardSince(then time.Time) bool {
