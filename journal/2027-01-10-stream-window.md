@@ -35,7 +35,7 @@ and 101 leases ran out in the test. A round now begins at the last result.
 ## Prices
 
 A program that reads only the stream, and finishes nothing until it has several jobs, now waits. Jobs that take over two thirds of their lease come one at a time.
-A stream that is new or has been idle has a window of one, so one job that hangs leaves the rest to the client's polls until its lease ends.
+A stream that is new has a window of one, so one job that hangs leaves the rest to the client's polls until its lease ends.
 A stream with a small window reads an instance for each job, where it read one for 32.
 
 ## Tests

@@ -30,10 +30,12 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 	lease := time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond
 	u := unfinished{server: s, holder: rand.Uint64() | 1, lease: lease, window: newWindow(lease, time.Now())}
 	for u.awaitRoom(ctx) {
+		asked := time.Now()
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
 			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.limit(time.Now())-u.count)),
 			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait, WithLease: in.WithLease,
 		})
+		u.window.waited(asked, time.Now())
 		if err != nil && err != errPollInDoubt {
 			return err
 		}

@@ -24,9 +24,11 @@ type endlessQueue struct {
 	waits      map[uint64]*api.Wait
 	// expired counts the jobs that were done after their deadline.
 	leased, done, expired int
+	// emptyUntil is when it has jobs again.
+	emptyUntil time.Time
 }
 
-func (q *endlessQueue) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
+func (q *endlessQueue) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	q.Lock()
 	defer q.Unlock()
 	if key := req.GetGetInstance().GetInstanceKey(); key != 0 {
@@ -35,6 +37,10 @@ func (q *endlessQueue) Submit(_ context.Context, req *api.Request, done func(*ap
 			instance.Waits = []*api.Wait{wait}
 		}
 		done(&api.Response{Result: &api.Response_Instance{Instance: instance}})
+		return
+	}
+	if wait := time.Until(q.emptyUntil); wait > 0 {
+		time.AfterFunc(wait, func() { q.Submit(ctx, req, done) })
 		return
 	}
 	poll := req.GetActivateJobs()
@@ -185,4 +191,20 @@ func TestANewStreamIsNotHeldUpByOneSlowJob(t *testing.T) {
 	})
 	require.Greater(t, afterIt, 100, knownissue.Worse)
 	knownissue.Expect(t, "stream-starts-slowly", "Should not be zero", func(t testing.TB) { require.NotZero(t, atFirst) })
+}
+
+func TestAStreamKeepsItsPaceThroughAnIdleTime(t *testing.T) {
+	for _, idle := range []time.Duration{time.Minute, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			q := streamTo(t, 32, 30*time.Second, func(uint64) time.Duration { return time.Second })
+			q.during(30 * time.Second)
+			q.Lock()
+			q.emptyUntil = time.Now().Add(idle)
+			q.Unlock()
+			q.during(idle)
+			done, _ := q.during(6 * time.Second)
+			require.Greater(t, done, 32*4)
+			require.Zero(t, q.expired)
+		})
+	}
 }

@@ -15,7 +15,7 @@ const (
 //
 // The problem: a job's lease runs while it waits in its worker's buffer. If it runs out there, the job is done twice.
 //
-// The invariant: the window is no larger than what the worker has lately finished in two thirds of a lease.
+// The invariant: the window is no larger than what the worker finished in two thirds of a lease, when it last had enough to do.
 //
 // It begins at one. A round lasts until the worker has finished as many jobs, or for those two thirds, and its rate decides the next size.
 type window struct {
@@ -26,6 +26,9 @@ type window struct {
 	// A round begins at the last result before it, so that it has all the time of the jobs that it counts.
 	began, lastResult time.Time
 	finished          int
+	// idle is how long the stream has waited for jobs in this round, and polled is when its last wait ended.
+	idle   time.Duration
+	polled time.Time
 	// resumed is when a worker without jobs last got one.
 	resumed time.Time
 	// took and rate are those of the last round, the latter in jobs a second. grew says that the window has grown since.
@@ -49,6 +52,12 @@ func (w *window) limit(now time.Time) int {
 	return w.size
 }
 
+// waited is told of each poll.
+func (w *window) waited(from, until time.Time) {
+	w.idle += until.Sub(from)
+	w.polled = until
+}
+
 // advance is told how many jobs have been finished within their leases since its last call.
 func (w *window) advance(finished int, now time.Time) {
 	if finished > 0 {
@@ -68,5 +77,12 @@ func (w *window) advance(finished int, now time.Time) {
 		next = w.size / 2
 	}
 	next = max(1, int(min(float64(next), maxWindow, rate*w.inTime.Seconds())))
-	*w = window{size: next, inTime: w.inTime, began: w.lastResult, lastResult: w.lastResult, resumed: w.resumed, took: took, rate: rate, grew: next > w.size || next == maxWindow}
+	began := w.lastResult
+	if w.idle > took/2 { // The round shows how few jobs there were, and not how few the worker can do.
+		next = max(next, w.size)
+		if w.polled.After(began) {
+			began = w.polled
+		}
+	}
+	*w = window{size: next, inTime: w.inTime, began: began, lastResult: w.lastResult, resumed: w.resumed, took: took, rate: rate, grew: next > w.size || next == maxWindow}
 }
