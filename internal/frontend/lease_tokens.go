@@ -8,12 +8,12 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// StoreActivation is dispatch.Config.StoreActivation. The id of the write is the new token, since no other is like it.
+// StoreActivation is dispatch.Config.StoreActivation. The token is not the id of the write, since a worker may use it as the id of its result.
 func (f *Frontend) StoreActivation(a dispatch.Activation, deadline time.Duration, done func(token string, stored bool)) {
 	id := f.makeUpID()
 	token := ""
 	if a.Fenced {
-		token = id
+		token = f.makeUpID()
 	}
 	update := &api.UpdateJob{JobKey: a.Job.Key, LeaseToken: a.Job.LeaseToken, NextLeaseToken: &token}
 	if a.Counted {

@@ -171,3 +171,13 @@ func TestALimitedTypeFlowsOverLongLinks(t *testing.T) {
 		w.must(got == jobs, "the worker got %d of %d jobs", got, jobs)
 	})
 }
+
+func TestALeaseTokenServesAsTheRequestIDOfItsResult(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(*firstSeed, 3), func(w *world) {
+		w.startLongJobs(1)
+		job := w.poll(w.nodes[0], &api.ActivateJobs{Type: "long", MaxJobs: 1, Timeout: time.Hour.Milliseconds(), WithLease: true})[0]
+		_, response := w.exchange(w.nodes[0], &api.Request{RequestId: job.LeaseToken, Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: job.Key, LeaseToken: job.LeaseToken}}})
+		w.must(response != nil && response.Code == api.Code_OK, "the result got %v", response)
+	})
+}
