@@ -17,6 +17,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -137,6 +138,9 @@ func (a *attachments) inlined(value []byte) (_ []byte, err error) {
 	return value, nil
 }
 
+// formEscapes keep a name inside its quotes. Servers expect names in UTF-8 and in quotes, as browsers send them, and RFC 7578 forbids the encoding of mail.
+var formEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "%0D", "\n", "%0A")
+
 // multipart makes a part of each member, or of each item of a list. A reference becomes a file.
 func (a *attachments) multipart(fields map[string]json.RawMessage, header http.Header) ([]byte, error) {
 	var body bytes.Buffer
@@ -145,19 +149,19 @@ func (a *attachments) multipart(fields map[string]json.RawMessage, header http.H
 		for _, item := range itemsOf(fields[name]) {
 			content := bytesOf(item)
 			part := textproto.MIMEHeader{}
-			disposition := map[string]string{"name": name}
+			disposition := `form-data; name="` + formEscapes.Replace(name) + `"`
 			if r := referenceIn(item); r != nil {
 				var err error
 				content, err = a.read(r)
 				if err != nil {
 					return nil, err
 				}
-				disposition["filename"] = cmp.Or(r.Metadata.FileName, r.DocumentID)
+				disposition += `; filename="` + formEscapes.Replace(cmp.Or(r.Metadata.FileName, r.DocumentID)) + `"`
 				part.Set("Content-Type", r.contentType())
 			} else if content == nil {
 				continue
 			}
-			part.Set("Content-Disposition", mime.FormatMediaType("form-data", disposition))
+			part.Set("Content-Disposition", disposition)
 			w, _ := form.CreatePart(part) // A buffer does not fail.
 			_, _ = w.Write(content)
 		}

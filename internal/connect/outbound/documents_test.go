@@ -60,6 +60,14 @@ func TestADocumentIsAFileInAMultipartBody(t *testing.T) {
 	require.Equal(t, []any{`in"voice.pdf`, "application/pdf", int64(4)}, []any{scan.Filename, scan.Header.Get("Content-Type"), scan.Size})
 }
 
+func TestAFormNamesItsPartsAsABrowserDoes(t *testing.T) {
+	accented := strings.Replace(invoice, `in\"voice`, `März\r\n`, 1)
+	body, _, err := encode(t, "multipart/form-data", `{"größe":"L","file":`+accented+`}`, 8)
+	require.NoError(t, err)
+	require.Contains(t, string(body), "Content-Disposition: form-data; name=\"file\"; filename=\"März%0D%0A.pdf\"\r\n")
+	require.Contains(t, string(body), "Content-Disposition: form-data; name=\"größe\"\r\n")
+}
+
 func TestABodyFailsWithoutItsDocuments(t *testing.T) {
 	for body, want := range map[string]string{
 		"[" + invoice + "," + invoice + "]":    "raise --max-body",
