@@ -159,7 +159,7 @@ func TestNoUploadIsServedAsSomethingThatABrowserRuns(t *testing.T) {
 		for who, path := range map[string]string{"admin": "/v2/documents/" + id, nobody: c.link("admin", id, "")} {
 			_, header := c.fetch(200, who, "GET", path, "")
 			require.Equal(t, served, header.Get("Content-Type"))
-			require.Equal(t, "attachment; filename*=utf-8''a%0D%0Ab.html", header.Get("Content-Disposition"))
+			require.Equal(t, `attachment; filename="a__b.html"; filename*=utf-8''a%0D%0Ab.html`, header.Get("Content-Disposition"))
 			require.Equal(t, "nosniff", header.Get("X-Content-Type-Options"))
 			require.Contains(t, header.Get("Content-Security-Policy"), "sandbox")
 		}

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -113,10 +114,10 @@ type clusterVariableSearch struct {
 }
 
 type clusterVariableFilter struct {
-	Name     string `json:"name,omitempty"`
-	Value    string `json:"value,omitempty"`
-	Scope    string `json:"scope,omitempty"`
-	TenantID string `json:"tenantId,omitempty"`
+	Name     textTerm `json:"name,omitzero"`
+	Value    textTerm `json:"value,omitzero"`
+	Scope    textTerm `json:"scope,omitzero"`
+	TenantID textTerm `json:"tenantId,omitzero"`
 }
 
 // A ClusterVariablePage has the global ones, and those of the tenants that the caller may see.
@@ -130,11 +131,13 @@ var clusterVariableSortFields = map[string]func(ClusterVariable) string{
 }
 
 func searchClusterVariables(c *call, b *clusterVariableSearch) *ClusterVariablePage {
+	var fields []listField[ClusterVariable]
+	terms := map[string]textTerm{"name": b.Filter.Name, "value": b.Filter.Value, "scope": b.Filter.Scope, "tenantId": b.Filter.TenantID}
+	for _, name := range slices.Sorted(maps.Keys(terms)) {
+		fields = append(fields, textField(c, name, terms[name], clusterVariableSortFields[name]))
+	}
 	resp := askForClusterVariables(c)
-	all := slices.DeleteFunc(list(resp.GetClusterVariables().GetItems(), clusterVariableOf), func(v ClusterVariable) bool {
-		f := b.Filter
-		return differs(f.Name, v.Name) || differs(f.Value, v.Value) || differs(f.Scope, v.Scope) || differs(f.TenantID, string(v.TenantID))
-	})
+	all := matching(c, list(resp.GetClusterVariables().GetItems(), clusterVariableOf), fields...)
 	if !sortByTexts(all, b.Sort, clusterVariableSortFields) {
 		c.invalid("cluster variables cannot be sorted like that: give the field name, value, scope or tenantId, and the order ASC or DESC")
 		return nil

@@ -9,7 +9,6 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/http"
-	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
@@ -204,7 +203,7 @@ func (c *call) describe(d *api.Document, m metadataRequest) {
 		c.invalid("contentType is %.40q: give a media type, such as application/pdf", d.ContentType)
 	}
 	if m.ExpiresAt != "" {
-		at, err := time.Parse(time.RFC3339, string(m.ExpiresAt))
+		at, err := api.ParseTime(string(m.ExpiresAt))
 		if err != nil || at.UTC().Year() > 9999 {
 			c.invalid("expiresAt is %.40q: give a time such as 2030-01-31T12:00:00Z", m.ExpiresAt)
 		}

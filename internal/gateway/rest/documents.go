@@ -129,7 +129,7 @@ func (c *call) sendDocument(d *api.Document) {
 	}
 	header := c.w.Header()
 	header.Set("Content-Type", served)
-	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": cmp.Or(d.FileName, d.Id)}))
+	header.Set("Content-Disposition", attachment(cmp.Or(d.FileName, d.Id)))
 	header.Set("Content-Length", strconv.FormatInt(d.Size, 10))
 	header.Set("Cache-Control", "no-store")
 	// If that fails later, the reply is shorter than it has announced, which every client notices.
@@ -167,4 +167,20 @@ func createLink(c *call) {
 		}
 		send(c.w, http.StatusCreated, jsonType, DocumentLink{fmt.Sprint(&link), timeOf(until.UnixMilli())})
 	}
+}
+
+// attachment returns a Content-Disposition. A name that is not plain ASCII comes after a stand-in, for programs like curl that
+// do not read filename*; see RFC 6266, appendix D.
+func attachment(name string) string {
+	plain := strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' || r == '"' || r == '\\' {
+			return '_'
+		}
+		return r
+	}, name)
+	header := mime.FormatMediaType("attachment", map[string]string{"filename": name})
+	if extended, is := strings.CutPrefix(header, "attachment; filename*="); is {
+		return `attachment; filename="` + plain + `"; filename*=` + extended
+	}
+	return header
 }

@@ -193,8 +193,10 @@ func (c *call) operand(field string, operator api.Condition_Operator, datatype a
 	case api.Text:
 		err = json.Unmarshal(value, &operand.Text)
 	case api.Time:
+		var text string
+		_ = json.Unmarshal(value, &text) // Anything else leaves it empty, which is no time.
 		var t time.Time
-		err = json.Unmarshal(value, &t)
+		t, err = api.ParseTime(text)
 		bound := operator.Bound(t)
 		operand.Number = bound.Number
 		operand.RoundedUp = bound.RoundedUp

@@ -37,6 +37,9 @@ func (t NullableTime) MarshalJSON() ([]byte, error) { return nullIfZero(string(t
 // MarshalJSON implements json.Marshaler.
 func (Null) MarshalJSON() ([]byte, error) { return []byte("null"), nil }
 
+// UnmarshalJSON takes any value, so that the commands of this release can read the replies of a later one that has filled the member.
+func (*Null) UnmarshalJSON([]byte) error { return nil }
+
 func nullIfZero[T comparable](value T) ([]byte, error) {
 	if value == *new(T) {
 		return []byte("null"), nil

@@ -3,7 +3,6 @@ package rest
 import (
 	"cmp"
 	"strings"
-	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -41,7 +40,7 @@ func (c *call) bound(name string, text Time) int64 {
 	if text == "" {
 		return 0
 	}
-	at, err := time.Parse(time.RFC3339, string(text))
+	at, err := api.ParseTime(string(text))
 	if err != nil {
 		c.invalid("%s is %.40q: give a time such as 2026-03-01T12:00:00Z", name, text)
 	}

@@ -14,7 +14,7 @@ type timerMoveRequest struct {
 func moveTimer(c *call, b *timerMoveRequest) *api.Request {
 	move := &api.MoveTimer{InstanceKey: c.path("key"), ElementId: b.ElementID}
 	if b.DueAt != nil {
-		due, err := time.Parse(time.RFC3339, string(*b.DueAt))
+		due, err := api.ParseTime(string(*b.DueAt))
 		if err != nil {
 			c.invalid("dueAt must be a time such as 2026-03-01T12:00:00Z")
 		}

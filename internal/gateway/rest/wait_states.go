@@ -101,11 +101,11 @@ type waitStateSearch struct {
 }
 
 type waitStateFilter struct {
-	ProcessInstanceKey Key    `json:"processInstanceKey"`
-	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
-	ElementID          string `json:"elementId,omitempty"`
-	ElementType        string `json:"elementType,omitempty"`
-	WaitStateType      string `json:"waitStateType,omitempty"`
+	ProcessInstanceKey keyTerm  `json:"processInstanceKey"`
+	ElementInstanceKey keyTerm  `json:"elementInstanceKey,omitzero"`
+	ElementID          textTerm `json:"elementId,omitzero"`
+	ElementType        textTerm `json:"elementType,omitzero"`
+	WaitStateType      textTerm `json:"waitStateType,omitzero"`
 
 	RootProcessInstanceKey unsupported `json:"rootProcessInstanceKey"`
 }
@@ -115,18 +115,21 @@ type WaitStatePage Page[WaitState]
 
 func searchWaitStates(c *call, b *waitStateSearch) *WaitStatePage {
 	f := b.Filter
-	if f.ProcessInstanceKey == 0 {
+	var instance uint64
+	named := c.term("processInstanceKey", api.Key, []byte(f.ProcessInstanceKey))
+	if len(named) == 1 && named[0].Operator == api.Condition_IN && len(named[0].Operands) == 1 {
+		instance = uint64(max(0, named[0].Operands[0].Number))
+	}
+	if instance == 0 {
 		c.invalid("a search of wait states across instances is not implemented: give processInstanceKey, or search jobs, user tasks or message subscriptions")
 	}
-	all := slices.DeleteFunc(waitStatesOf(c, uint64(f.ProcessInstanceKey)), func(s WaitState) bool {
-		return differs(f.ElementInstanceKey, s.ElementInstanceKey) || differs(f.ElementID, s.ElementID) ||
-			differs(f.ElementType, s.ElementType) || differs(f.WaitStateType, s.Details.WaitStateType)
-	})
+	all := matching(c, waitStatesOf(c, instance),
+		keyField(c, "elementInstanceKey", f.ElementInstanceKey, func(s WaitState) Key { return s.ElementInstanceKey }),
+		textField(c, "elementId", f.ElementID, func(s WaitState) string { return s.ElementID }),
+		textField(c, "elementType", f.ElementType, func(s WaitState) string { return s.ElementType }),
+		textField(c, "waitStateType", f.WaitStateType, func(s WaitState) string { return s.Details.WaitStateType }))
 	return new(WaitStatePage(pageAt(c, b.Page, all, Coverage{MissingShards: []uint64{}})))
 }
-
-// differs reports whether a filter has a value, and another than the actual one.
-func differs[T comparable](wanted, actual T) bool { return cmp.Or(wanted, actual) != actual }
 
 // A WaitingCount says how many instances of an element wait.
 type WaitingCount struct {

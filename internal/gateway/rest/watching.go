@@ -118,6 +118,7 @@ func (c *call) streamJournal() {
 		case isFirst: // Even an outage gets 200, since a browser connects again only after that.
 			c.w.Header().Set("Content-Type", eventsType)
 			c.w.Header().Set("Cache-Control", "no-store")
+			c.w.Header().Set("X-Accel-Buffering", "no") // nginx would hold the events back until its buffer is full.
 		}
 		op.From += uint64(len(journal.GetEvents()))
 		op.History = journal.GetHistory()

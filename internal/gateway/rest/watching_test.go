@@ -27,6 +27,7 @@ func TestAStreamOfEventsResumesAfterAFaultAndEnds(t *testing.T) {
 	h := New(gatewaytest.GrowingJournal())
 	w := watch(h, "")
 	require.Equal(t, []any{200, eventsType, true}, []any{w.Code, w.Header().Get("Content-Type"), w.Flushed})
+	require.Equal(t, "no", w.Header().Get("X-Accel-Buffering"))
 	const down = `{"type":"about:blank","title":"UNAVAILABLE","status":503,"detail":"the shard is down"}`
 	require.Equal(t, event(1)+":\n\n"+event(2)+"event: problem\ndata: "+down+"\n\n", w.Body.String())
 	require.Equal(t, event(3)+"event: end\ndata: {}\n\n", watch(h, "2").Body.String())
