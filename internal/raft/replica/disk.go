@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, would
-	// be free if the stores wrote all that they hold in memory.
-	reserveBytes, reserveShare = 1 << 30, 10
 	// lastAllowance is what may still be stored once only a quarter of the reserve is left. So a dip, as during
 	// a compaction, refuses nothing on a quiet node.
 	lastAllowance = 4 << 20
@@ -42,6 +39,7 @@ type diskWatch struct {
 type freeSpace struct {
 	// unmeasured is what has been logged since the LogWriter last looked at the free space for that reason. Only that uses it.
 	unmeasured int64
+	// The disk is nearly full when less than its reserve would be free if the stores wrote all that they hold in memory.
 	// critical says that the disk is nearly full, and that half of the reserve is gone too.
 	nearlyFull, critical atomic.Bool
 	// low says that less than one and a half times the reserve would be free.
@@ -74,13 +72,9 @@ func (h *Host) stopIfFolderIsGone() {
 
 // measureRoom may run on any loop that can wait for the disk.
 func (h *Host) measureRoom() {
-	room := int64(math.MaxInt64)
-	if usage, err := h.Store.FS.GetDiskUsage(h.Dir); err == nil {
-		reserve := int64(min(reserveBytes, usage.TotalBytes/reserveShare))
-		h.disk.reserve.Store(reserve)
-		room = int64(usage.AvailBytes) - reserve
-	}
-	h.disk.room.Store(room)
+	usage := h.Store.Space.Measure()
+	h.disk.reserve.Store(usage.Reserve())
+	h.disk.room.Store(usage.Free - usage.Reserve())
 	h.disk.addUnwritten(0)
 }
 
@@ -102,8 +96,8 @@ func (d *freeSpace) addUnwritten(bytes int) {
 // writes can fill a disk too, and on a full one not even a deletion can be logged.
 func (d *freeSpace) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
 
-// A roomBackoff keeps copies away from a disk on which one has not fitted. Nothing but another attempt shows that one
-// fits now, and each attempt fills the disk. So the wait doubles with each failure.
+// A roomBackoff keeps copies away from a disk on which one has not fitted. Each attempt costs its sender
+// something, and may take the disk to its floor. So the wait doubles with each failure.
 type roomBackoff struct {
 	mu          sync.Mutex
 	wait, until time.Duration

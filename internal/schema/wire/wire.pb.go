@@ -1779,8 +1779,12 @@ type Chunk struct {
 	// The sender no longer knows the transfer, or the receiver has given it up.
 	Ended bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A receiver that has restarted draws a new resumption, and asks for the rows after last_key.
-	Resumption    uint64 `protobuf:"fixed64,12,opt,name=resumption,proto3" json:"resumption,omitempty"`
-	LastKey       []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Resumption uint64 `protobuf:"fixed64,12,opt,name=resumption,proto3" json:"resumption,omitempty"`
+	LastKey    []byte `protobuf:"bytes,13,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// In an answer, about what the copy takes on a disk.
+	StoreBytes uint64 `protobuf:"varint,14,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	// In an answer, that two replicas besides the receiver are sound and have the log up to index.
+	OnAllOthers   bool `protobuf:"varint,15,opt,name=on_all_others,json=onAllOthers,proto3" json:"on_all_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,6 +1908,20 @@ func (x *Chunk) GetLastKey() []byte {
 		return x.LastKey
 	}
 	return nil
+}
+
+func (x *Chunk) GetStoreBytes() uint64 {
+	if x != nil {
+		return x.StoreBytes
+	}
+	return 0
+}
+
+func (x *Chunk) GetOnAllOthers() bool {
+	if x != nil {
+		return x.OnAllOthers
+	}
+	return false
 }
 
 // LogStream is an observer's request for committed entries, or the answer that carries them.
@@ -3491,7 +3509,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\aPurpose\x12\b\n" +
 	"\x04NOTE\x10\x00\x12\v\n" +
 	"\aCONSULT\x10\x01\x12\b\n" +
-	"\x04POLL\x10\x02\"\xbc\x02\n" +
+	"\x04POLL\x10\x02\"\x81\x03\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
@@ -3508,7 +3526,10 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
 	"resumption\x18\f \x01(\x06R\n" +
 	"resumption\x12\x19\n" +
-	"\blast_key\x18\r \x01(\fR\alastKey\"\xe2\x01\n" +
+	"\blast_key\x18\r \x01(\fR\alastKey\x12\x1f\n" +
+	"\vstore_bytes\x18\x0e \x01(\x04R\n" +
+	"storeBytes\x12\"\n" +
+	"\ron_all_others\x18\x0f \x01(\bR\vonAllOthers\"\xe2\x01\n" +
 	"\tLogStream\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +

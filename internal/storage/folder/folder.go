@@ -1,5 +1,5 @@
 // Package folder makes changes to folders survive a loss of power. A synced file
-// is still lost if the entry that names it was not synced too.
+// is still lost if the entry that names it was not synced too. It also keeps the account of their disk's free space.
 package folder
 
 import (

@@ -30,6 +30,22 @@ func Discard(dir string, opts Options, cause error) error {
 	return nil
 }
 
+// Drop deletes the closed store in dir, so that Open starts blank. It is for one whose rows others have.
+func Drop(dir string, opts Options) error {
+	files := opts.withDefaults().FS
+	err := recoverInstall(files, dir)
+	if err == nil {
+		err = moveAside(files, dir, damagedSuffix) // A crash must not leave a part of it in place.
+	}
+	if err == nil {
+		err = files.RemoveAll(dir + damagedSuffix)
+	}
+	if err != nil {
+		return fmt.Errorf("drop store %s: %w", dir, err)
+	}
+	return nil
+}
+
 func discard(files vfs.FS, dir string, cause error) error {
 	if err := recoverInstall(files, dir); err != nil {
 		return err

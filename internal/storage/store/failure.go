@@ -63,10 +63,16 @@ func (d *disk) watch(o *pebble.Options) {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			d.stop(corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)))
 		},
-		TableDeleted: func(pebble.TableDeleteInfo) { d.hasDeletedFiles.Store(true) },
+		TableDeleted:    func(pebble.TableDeleteInfo) { d.hasDeletedFiles.Store(true) },
+		CompactionBegin: d.room.onBegin,
+		CompactionEnd:   d.room.onEnd,
 		BackgroundError: func(err error) {
-			d.logger.Warn("store: background work failed", "dir", d.dir, "error", err)
 			d.compactions.pause()
+			if errors.Is(err, errTooLarge) {
+				d.room.onRefused()
+				return
+			}
+			d.logger.Warn("store: background work failed", "dir", d.dir, "error", err)
 			if damaged(err) {
 				d.stop(corrupt(err))
 			}
@@ -123,11 +129,15 @@ type haltingFS struct {
 	disk *disk
 }
 
-func (f haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f haltingFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if f.disk.halted.Load() {
 		return nil, errHalted
 	}
-	file, err := f.FS.Create(name, category)
+	if category == compactionWrites {
+		file, err = f.disk.room.create(name)
+	} else {
+		file, err = f.FS.Create(name, category)
+	}
 	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST") {
 		file = haltingFile{file, f.disk}
 	} else if err == nil && strings.HasSuffix(name, ".sst") {

@@ -27,8 +27,7 @@ func (d *disk) invitesGathering(rows *layer) bool {
 	if rows.bytes() <= smallCheckpointBytes || rows.hasManyTombstones() {
 		return false
 	}
-	usage, err := d.fs.GetDiskUsage(d.dir)
-	return err != nil || usage.AvailBytes >= roomToGather
+	return d.space.Measure().Free >= roomToGather
 }
 
 func (g *gathering) checkpointed(invites bool) {

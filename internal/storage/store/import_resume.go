@@ -106,7 +106,7 @@ func (i *Import) Suspend() {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.stage = ended
-	i.parts.endFile()
+	i.closeParts()
 }
 
 // Seek has the export of a store go on with the chunk that follows a cursor.

@@ -203,7 +203,9 @@ func TestACopyThatRepeatsIsCounted(t *testing.T) {
 		n.disk.replace(dataDir, nil)
 		n.space.cramped = true
 		restart()
-		w.must(w.eventually(20*time.Second, func() bool { return w.snapshotRepeats(n) > 0 }), "no repeat is counted")
+		repeated := func() bool { return w.snapshotRepeats(n) > 0 }
+		w.must(!w.eventually(19*time.Second, repeated), "a copy that has not fitted is repeated at once")
+		w.must(w.eventually(6*time.Second, repeated), "no repeat is counted")
 		n.space.cramped = false
 		w.awaitReady()
 	})

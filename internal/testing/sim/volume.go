@@ -47,6 +47,8 @@ const (
 type space struct {
 	// A scarce disk has next to no room. A tight one has only just begun to use its reserve, and a low one is about to.
 	scarce, tight, low bool
+	// left, unless it is zero, is the free space in bytes.
+	left uint64
 	// Once the disk is filling, only so many more claims for room succeed.
 	filling bool
 	claims  int
@@ -238,7 +240,9 @@ func (v *volume) Stat(name string) (vfs.FileInfo, error) {
 
 func (v *volume) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	usage := vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}
-	if v.space.scarce {
+	if v.space.left > 0 {
+		usage.AvailBytes = v.space.left
+	} else if v.space.scarce {
 		usage.AvailBytes = 1 << 20
 	} else if v.space.tight {
 		usage.AvailBytes = 900 << 20
