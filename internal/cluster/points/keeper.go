@@ -44,7 +44,7 @@ const (
 	tickEvery = 200 * time.Millisecond
 	// retryAfter is how soon a point follows one that failed, unless the schedule is quicker.
 	retryAfter = 10 * time.Second
-	// The points are pruned prunesPerKeep times within the time that they reach back, since that lists all of them.
+	// The points are pruned prunesPerKeep times within the time that they reach back, since that looks for every file of one.
 	prunesPerKeep = 32
 	// leastChainLife keeps a short reach from making every point a full one.
 	leastChainLife = time.Hour
@@ -65,6 +65,8 @@ type keeper struct {
 	// prunedAt is zero until the first pruning.
 	prunedAt time.Duration
 	pruning  bool
+	// pruner is a loop of its own, so that no point waits for a pruning. It is nil until the first.
+	pruner   loop.Loop
 	scrubber scrubber
 }
 
@@ -214,14 +216,17 @@ func (k *keeper) prune(now int64) {
 		k.pruning = true
 		k.prunedAt = k.Runtime.Now()
 		points := k.ledger.Points
-		k.Hosts.Archive(func() { k.remove(points.Prune(now - keep.Milliseconds())) })
+		if k.pruner == nil {
+			k.pruner = k.Runtime.NewLoop(loop.Background)
+		}
+		k.pruner.Post(func() { k.remove(points.Prune(now - keep.Milliseconds())) })
 	}
 }
 
-// remove runs on the archive loop, and lets parts be written between its steps.
+// remove runs on the pruner's loop, in steps, so that the node can stop between them.
 func (k *keeper) remove(removals []func() error, err error) {
 	if err == nil && len(removals) > 0 {
-		k.Hosts.Archive(func() { k.remove(removals[1:], removals[0]()) })
+		k.pruner.Post(func() { k.remove(removals[1:], removals[0]()) })
 		return
 	}
 	if err != nil {

@@ -44,8 +44,20 @@ func (p abandonablePlace) List(before string) ([]string, error) {
 	return await(p.ctx, func() ([]string, error) { return p.Place.List(before) })
 }
 
-func (p abandonablePlace) ListAfter(after string) ([]string, error) {
-	return await(p.ctx, func() ([]string, error) { return p.Place.ListAfter(after) })
+func (p abandonablePlace) ListAfter(after string) ([]string, bool, error) {
+	type page struct {
+		names []string
+		more  bool
+	}
+	listed, err := await(p.ctx, func() (page, error) {
+		names, more, err := p.Place.ListAfter(after)
+		return page{names, more}, err
+	})
+	return listed.names, listed.more, err
+}
+
+func (p abandonablePlace) Has(name string) (bool, error) {
+	return await(p.ctx, func() (bool, error) { return p.Place.Has(name) })
 }
 
 func (p abandonablePlace) Remove(name string) error {

@@ -51,7 +51,10 @@ func (l Listed) Open() (*Backup, error) {
 }
 
 // List returns the backups in a place, oldest first. That is a --backup-dir, or one of the folders in it.
-func List(place Place) ([]Listed, error) {
+func List(place Place) ([]Listed, error) { return list(place, Points.List) }
+
+// list is List with only some of each cluster's points.
+func list(place Place, some func(Points) ([]Point, error)) ([]Listed, error) {
 	names, err := place.List("")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is no whole backup: %w", place, err)
@@ -59,7 +62,7 @@ func List(place Place) ([]Listed, error) {
 		return nil, fmt.Errorf("cannot read %s: %w", place, err)
 	}
 	if areOfPoints(names) {
-		return listPoints(Points{place})
+		return listPoints(Points{place}, some)
 	} else if slices.Contains(names, catalogName) {
 		return []Listed{listFull(place, folderName{})}, nil
 	}
@@ -75,7 +78,7 @@ func List(place Place) ([]Listed, error) {
 				all = append(all, full)
 			}
 		case name == fmt.Sprintf(clusterLayout, folder.cluster):
-			points, err := listPoints(Points{place.Sub(name)})
+			points, err := listPoints(Points{place.Sub(name)}, some)
 			if err != nil {
 				return nil, err
 			}
@@ -102,8 +105,8 @@ func sortByTime(all []Listed) {
 	})
 }
 
-func listPoints(p Points) (all []Listed, err error) {
-	points, err := p.List()
+func listPoints(p Points, some func(Points) ([]Point, error)) (all []Listed, err error) {
+	points, err := some(p)
 	for _, point := range points {
 		l := Listed{Folder: p.Place, Point: point}
 		if point.Incomplete {
@@ -165,7 +168,7 @@ func (b *Backup) hasEraAfter(stamp uint64) bool {
 //
 // The choice does not depend on which backups are sound. If the one that is meant is not, or may not be, that is an error.
 func Choose(place Place, at time.Time) (*Backup, error) {
-	all, err := List(place)
+	all, err := listFor(place, at)
 	if err != nil {
 		return nil, err
 	} else if len(all) == 0 {
@@ -194,6 +197,20 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 		return nil, fmt.Errorf("%s has no backup from before %s: `millrace backup list` shows the times that it has", place, at.UTC().Format(time.RFC3339Nano))
 	}
 	return b, nil
+}
+
+// listFor leaves out the points that have no bearing on the choice for a time.
+func listFor(place Place, at time.Time) ([]Listed, error) {
+	if at.IsZero() {
+		return list(place, func(p Points) ([]Point, error) { return p.near(endOfTime) })
+	}
+	millis := at.UnixMilli()
+	all, err := list(place, func(p Points) ([]Point, error) { return p.near(millis) })
+	// A time with milliseconds may be that of a point which lies elsewhere, because the clock has passed that time twice.
+	if err == nil && millis%1000 != 0 && !slices.ContainsFunc(all, func(l Listed) bool { return l.Began == millis }) {
+		return List(place)
+	}
+	return all, err
 }
 
 // indexFor returns the backup for a time among some that are newest first, or -1.

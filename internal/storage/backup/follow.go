@@ -26,12 +26,12 @@ func (p Points) Newest(known *Backup) (*Backup, error) {
 	if known != nil {
 		after = known.point.name()
 	}
-	points, err := parsePoints(p.points().ListAfter(after))
+	newest, err := p.newestAfter(after)
 	switch {
 	case err != nil:
 		return nil, err
-	case len(points) > 0:
-		return p.open(points[len(points)-1], known)
+	case newest.Number != 0:
+		return p.open(newest, known)
 	case known == nil:
 		return nil, fmt.Errorf("%s has no point: start its cluster's nodes with --backup-every", p.Place)
 	}

@@ -81,16 +81,15 @@ func (l *Ledger) loadLast() (hasNoPoint bool) {
 	if l.contents != nil || l.hasBegunAnew {
 		return false
 	}
-	points, err := l.List()
-	if len(points) > 0 {
-		last := points[len(points)-1]
+	last, err := l.newestAfter("")
+	if last.Number != 0 {
 		if contents, err := l.read(last); err == nil {
 			l.last = last
 			l.contents = contents
 			l.firstNew = last.Number + 1
 		}
 	}
-	return err == nil && len(points) == 0
+	return err == nil && last.Number == 0
 }
 
 // RenewChainsFrom has the next point begin anew if a chain of changes began before some time. Its first file would
@@ -223,7 +222,7 @@ func (l *Ledger) write(point Point, contents *record.Point) error {
 
 // lastWhole returns the last point that ended by some time and has all its files. contents is nil if there is none.
 func (p Points) lastWhole(by int64) (point Point, contents *record.Point, err error) {
-	points, err := p.List()
+	points, err := p.near(by)
 	for _, point := range slices.Backward(points) {
 		if point.Until > by || point.Incomplete {
 			continue
@@ -240,6 +239,9 @@ func (p Points) lastWhole(by int64) (point Point, contents *record.Point, err er
 	}
 	return Point{}, nil, err
 }
+
+// filesPerRemoval are removed side by side, since all shards write side by side too.
+const filesPerRemoval = 64
 
 // Prune returns the removals that leave what a restore to any time from oldest on needs. They must be made in order,
 // and none after one has failed. It always keeps the last whole point.
@@ -259,13 +261,17 @@ func (p Points) Prune(oldest int64) (removals []func() error, err error) {
 			return nil, err
 		}
 		slices.Sort(names)
-		for _, name := range names {
+		names = slices.DeleteFunc(names, func(name string) bool {
 			// A file that was never finished has a dot in front.
 			var number, rest uint64
 			_, foreign := fmt.Sscanf(strings.TrimPrefix(name, "."), numberLayout+"-%1x", &number, &rest)
-			if _, isUsed := slices.BinarySearch(used, name); foreign == nil && number < place.before && !isUsed {
-				removals = append(removals, func() error { return place.Remove(name) })
-			}
+			_, isUsed := slices.BinarySearch(used, name)
+			return foreign != nil || number >= place.before || isUsed
+		})
+		for batch := range slices.Chunk(names, filesPerRemoval) {
+			removals = append(removals, func() error {
+				return atOnce(batch, func(_ int, name string) error { return place.Remove(name) })
+			})
 		}
 	}
 	return removals, nil

@@ -22,8 +22,10 @@ type Place interface {
 	Open(name string) (io.ReadCloser, error)
 	// List returns the names of the files and places, in no order. Unless before is empty, it leaves out those from there on.
 	List(before string) ([]string, error)
-	// ListAfter is List for the names after some other.
-	ListAfter(after string) ([]string, error)
+	// ListAfter returns as many of the first names after some other as one request gives, in no order, and whether more may follow.
+	ListAfter(after string) (names []string, more bool, err error)
+	// Has reports whether a file is there now. Open may rely on a cache which says that it is not.
+	Has(name string) (bool, error)
 	// Remove deletes a file, if there is one.
 	Remove(name string) error
 	// String returns its path or its URL.
@@ -61,9 +63,23 @@ func (p diskPlace) List(before string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return before != "" && name >= before }), err
 }
 
-func (p diskPlace) ListAfter(after string) ([]string, error) {
+func (p diskPlace) ListAfter(after string) ([]string, bool, error) {
 	names, err := p.fs.List(p.dir)
-	return slices.DeleteFunc(names, func(name string) bool { return name <= after }), err
+	return slices.DeleteFunc(names, func(name string) bool { return name <= after }), false, err
+}
+
+// Has lists the folder, for which NFS asks its server. It remembers for up to a minute that a name was missing.
+func (p diskPlace) Has(name string) (bool, error) {
+	names, err := p.fs.List(p.dir)
+	found := slices.Contains(names, name)
+	if errors.Is(err, os.ErrPermission) { // A node need not be allowed to list.
+		_, err = p.fs.Stat(p.path(name))
+		found = err == nil
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return found, err
 }
 
 // Remove syncs the folder, so that files are gone in the order of their removal.

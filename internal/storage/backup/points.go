@@ -76,15 +76,18 @@ func (p Point) name() string {
 	return name
 }
 
-// List returns the points, oldest first.
-func (p Points) List() ([]Point, error) { return parsePoints(p.points().List("")) }
-
-func parsePoints(names []string, err error) (points []Point, _ error) {
+// List returns all the points, oldest first. That can take hundreds of requests, so a node uses search.go.
+func (p Points) List() ([]Point, error) {
+	names, err := p.points().List("")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
+	return parsePoints(names), nil
+}
+
+func parsePoints(names []string) (points []Point) {
 	slices.Sort(names)
 	for _, name := range names {
 		point := Point{Incomplete: strings.HasSuffix(name, incompleteSuffix)}
@@ -92,7 +95,7 @@ func parsePoints(names []string, err error) (points []Point, _ error) {
 			points = append(points, point)
 		}
 	}
-	return points, nil
+	return points
 }
 
 func (p Points) read(point Point) (*record.Point, error) {
@@ -173,23 +176,30 @@ func fileNames(chains []*record.Chain) (names []string) {
 
 // find looks for some files of rows and of the catalog.
 func (p Points) find(rows, catalog []string) error {
-	const atOnce = 16
-	var lookups errgroup.Group
-	lookups.SetLimit(atOnce)
-	failures := make([]error, len(rows)+len(catalog))
-	for i, name := range slices.Concat(rows, catalog) {
+	return atOnce(slices.Concat(rows, catalog), func(i int, name string) error {
 		place := p.rows()
 		if i >= len(rows) {
 			place = p.catalog()
 		}
-		lookups.Go(func() error {
-			file, err := place.Open(name)
-			if err == nil {
-				err = file.Close()
-			}
-			failures[i] = nameIfMissing(place, name, err)
+		file, err := place.Open(name)
+		if err == nil {
+			err = file.Close()
+		}
+		return nameIfMissing(place, name, err)
+	})
+}
+
+// atOnce makes a request for each of some files, several at a time, and returns all errors in order.
+func atOnce(names []string, request func(i int, name string) error) error {
+	const limit = 16
+	var requests errgroup.Group
+	requests.SetLimit(limit)
+	failures := make([]error, len(names))
+	for i, name := range names {
+		requests.Go(func() error {
+			failures[i] = request(i, name)
 			return nil
 		})
 	}
-	return cmp.Or(lookups.Wait(), errors.Join(failures...))
+	return cmp.Or(requests.Wait(), errors.Join(failures...))
 }

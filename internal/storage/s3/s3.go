@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -103,39 +104,71 @@ func (p place) String() string { return Scheme + path.Join(p.bucket, p.prefix) }
 func (p place) request(key string, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	if err := send(ctx); err != nil {
-		if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusForbidden || status == http.StatusMethodNotAllowed {
-			err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
-		}
-		return fmt.Errorf("%s%s/%s: %w", Scheme, p.bucket, key, err)
-	}
-	return nil
+	return p.naming(key, send(ctx))
 }
 
-func (p place) List(before string) ([]string, error) { return p.list("", before) }
+func (p place) naming(key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusForbidden || status == http.StatusMethodNotAllowed {
+		err = fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	}
+	return fmt.Errorf("%s%s/%s: %w", Scheme, p.bucket, key, err)
+}
 
-func (p place) ListAfter(after string) ([]string, error) { return p.list(after, "") }
+func (p place) List(before string) (names []string, err error) {
+	err = p.list("", func(name string) bool {
+		goesOn := before == "" || name < before // Objects come in order.
+		if goesOn {
+			names = append(names, name)
+		}
+		return goesOn
+	})
+	return names, err
+}
 
-func (p place) list(after, before string) (names []string, err error) {
+// pageNames is how many names S3 lists at once.
+const pageNames = 1000
+
+func (p place) ListAfter(after string) (names []string, more bool, err error) {
+	err = p.list(after, func(name string) bool {
+		names = append(names, name)
+		more = len(names) == pageNames
+		return !more
+	})
+	return names, more, err
+}
+
+// list visits names for as long as it is told to. Each page has its own timeout, since there may be thousands.
+func (p place) list(after string, visit func(name string) bool) error {
 	prefix := strings.TrimPrefix(p.prefix+"/", "/")
 	options := minio.ListObjectsOptions{Prefix: prefix}
 	if after != "" {
 		options.StartAfter = prefix + after
 	}
-	err = p.request(prefix, func(ctx context.Context) error {
-		for object := range p.client.ListObjectsIter(ctx, p.bucket, options) {
-			if object.Err != nil {
-				return object.Err
-			}
-			name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/")
-			if before != "" && name >= before {
-				break // Objects come in order.
-			}
-			names = append(names, name)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	timeout := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	for object := range p.client.ListObjectsIter(ctx, p.bucket, options) {
+		if object.Err != nil {
+			return p.naming(prefix, cmp.Or(context.Cause(ctx), object.Err))
 		}
-		return ctx.Err()
-	})
-	return names, err
+		if !visit(strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/")) {
+			return nil
+		}
+		timeout.Reset(requestTimeout)
+	}
+	return p.naming(prefix, context.Cause(ctx))
+}
+
+func (p place) Has(name string) (bool, error) {
+	_, err := p.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (p place) Remove(name string) error {

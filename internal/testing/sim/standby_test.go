@@ -258,10 +258,14 @@ func TestAStandbyGoesOnAfterItsPointHasBeenPruned(t *testing.T) {
 		w.awaitStandbyAt(r.show(w, 10))
 		last := r.showAll(w)
 		removals, err := r.folder.Prune(last.Until)
-		w.must(err == nil && len(removals) > len(r.points), "%d files are pruned: %v", len(removals), err)
+		w.must(err == nil, "nothing is pruned: %v", err)
+		before, _ := r.archive.List(r.path("rows"))
 		for _, remove := range removals {
 			w.must(remove() == nil, "a file stays")
 		}
+		points, _ := r.folder.List()
+		after, _ := r.archive.List(r.path("rows"))
+		w.must(len(points) == 1 && len(after) < len(before)-1, "%d points and %d of %d files are left", len(points), len(after), len(before))
 		w.awaitStandbyAt(last)
 		w.mustPromoteAt(last)
 		w.mustHaveOnly(keys)
