@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"maps"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +39,35 @@ func TestARestoredClusterRefusesToRunAsAStandby(t *testing.T) {
 	n.Kill()
 	n.Flags[slices.Index(n.Flags, "--restore")] = "--standby-of"
 	require.Contains(t, drill.refusesToRun(n), "has never been a standby")
+}
+
+// The primary's --backup-dir is a link, which comes to lead elsewhere.
+func TestAPrimaryThatCannotSeeTheClaimIsToldOfIt(t *testing.T) {
+	t.Parallel()
+	backups, link := t.TempDir(), filepath.Join(t.TempDir(), "backups")
+	require.NoError(t, os.Symlink(backups, link))
+	old := found(t, 3, "--cores", "1", "--backup-dir", link, "--backup-every", "300ms")
+	standby := startProcesses(t, localcluster.Config{Nodes: 1, Flags: []string{"--cores", "1", "--standby-of", backups}})
+	standby.awaitStandby()
+	require.NoError(t, os.Symlink(t.TempDir(), link+".new"))
+	require.NoError(t, os.Rename(link+".new", link))
+	standby.endpoint(0).run("promote", "--accept-data-loss", "--timeout", hangTimeout.String())
+	old.awaitSuperseded()
+	require.Contains(t, old.refusesToRun(old.Nodes[0]), "a standby has been promoted")
+}
+
+func TestAPromotionNamesTheNewerFullBackupThatItPassesOver(t *testing.T) {
+	t.Parallel()
+	backups := t.TempDir()
+	old := found(t, 1, "--cores", "1", "--backup-dir", backups, "--backup-every", "1h").endpoint(0)
+	await(t, "the primary has a point", func() bool { return exec.Command(binary, "backup", "verify", backups).Run() == nil })
+	standby := startProcesses(t, localcluster.Config{Nodes: 1, Flags: []string{"--cores", "1", "--standby-of", backups}})
+	folder := decode[rest.Backup](t, old.run("backup", "--json")).Name
+	await(t, "the standby names the full backup", func() bool {
+		output, _ := exec.Command(binary, "promote", "--address", standby.Nodes[0].HTTP).Output()
+		return strings.Contains(string(output), folder)
+	})
+	require.Contains(t, standby.endpoint(0).run("promote", "--accept-data-loss", "--timeout", hangTimeout.String()), folder)
 }
 
 // awaitStandby returns once all nodes have loaded a point that begins from now on.

@@ -25,8 +25,8 @@ func promoteCommand() *cobra.Command {
 changes nothing, and shows the time after which the primary's writes would be lost.
 
 With it, the standby claims the primary's place in the backup's storage, and begins to serve from
-the newest point. That cannot be undone. The former primary stops for good once it sees the claim.
-If it cannot reach that storage it goes on serving, so keep clients away from it.`,
+the newest point. That cannot be undone. The former primary stops for good once it sees the claim,
+or hears from the standby. If it can reach neither it goes on serving, so keep clients away from it.`,
 		Args: cobra.NoArgs,
 	}
 	accepts := cmd.Flags().Bool("accept-data-loss", false, "promote the standby, and lose the writes after the primary's last point")
@@ -70,7 +70,6 @@ func describePromotion(w io.Writer, p rest.Promotion) {
 		fmt.Fprintln(w, "This node of the standby has not loaded a point yet.")
 	case p.Cluster != "":
 		fmt.Fprintf(w, "The standby is now cluster %s. The writes of cluster %s after %s may be lost: have clients repeat them.\n", p.Cluster, p.Point.Primary, p.Point.Time)
-		return
 	default:
 		lag := (time.Duration(p.Point.Lag) * time.Millisecond).Round(100 * time.Millisecond)
 		fmt.Fprintf(w, "This node of the standby has the writes of cluster %s up to %s, which is %s ago.\n", p.Point.Primary, p.Point.Time, lag)

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/restore"
 	"github.com/millrace-io/millrace/internal/cluster/standby"
+	"github.com/millrace-io/millrace/internal/platform/lane"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
@@ -22,7 +25,7 @@ const (
 	checkSuccessionWithin = 2 * time.Second
 )
 
-// watchSuccession has each node look for itself, because it may have lost touch with the others. The first look keeps a region
+// watchSuccession has each node look in the storage for itself, because it may have lost touch with the others. The first look keeps a region
 // that returns from serving at all. A node that cannot reach the storage goes on, or the storage's outage would be the cluster's.
 func (e *Engine) watchSuccession() error {
 	if e.BackupEvery == 0 {
@@ -55,10 +58,27 @@ func (e *Engine) checkSuccession(backups backup.Place) error {
 	return nil
 }
 
+// receivePromotion stops the node if its cluster's successor says so, and passes anything else to the standby.
+func (e *Engine) receivePromotion(frame []byte) {
+	var message wire.Promotion
+	switch m := e.catalog.Map(); {
+	case message.UnmarshalVT(frame[1:]) != nil:
+	case message.Supersedes != 0 && message.Supersedes == m.Cluster:
+		e.member.Store(false)
+		e.Fatal(e.RecordSuperseded(fmt.Errorf("%w, as one of its nodes says", backup.ErrSuperseded)))
+	case e.standby != nil:
+		e.standby.Receive(&message)
+	}
+}
+
+func (e *Engine) sendToAddress(address string, frame []byte) {
+	e.Network.Send(address, lane.Trunk, frame)
+}
+
 func (e *Engine) startStandby() {
 	e.standby, e.origin = standby.Start(standby.Config{
 		Config: e.restoreConfig(), Runtime: e.Runtime, Catalog: e.catalog, Self: e.Self, Roster: func() []*record.Member { return e.bootstrap.Roster() },
-		Dir: e.FS.PathJoin(e.Dir, "standby"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger}, Claimant: e.rand.Uint64() | 1,
+		Dir: e.FS.PathJoin(e.Dir, "standby"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger}, Rand: e.rand, Send: e.sendToAddress,
 	})
 }
 
@@ -94,6 +114,11 @@ func (e *Engine) Promote(order bool, done func(Promotion)) {
 		if order && p.Cluster == "" && p.Refusal == "" {
 			e.bootstrap.Order()
 		}
+		if p.PassedOver != "" {
+			warning := fmt.Sprintf("the full backup %s is newer than that, and a promotion does not use it: "+
+				"to have its writes, start the nodes on empty --data folders with --restore", p.PassedOver)
+			p.Trouble = strings.TrimSuffix(warning+"; "+p.Trouble, "; ")
+		}
 		done(p)
 	})
 }
@@ -101,7 +126,7 @@ func (e *Engine) Promote(order bool, done func(Promotion)) {
 func (e *Engine) promotion() Promotion {
 	m := e.catalog.Map()
 	if from := m.Restored(); from != nil {
-		p := Promotion{Cluster: m.ClusterName(), Status: standby.Status{Primary: from.Cluster, Times: backup.Times{Began: from.Began, Until: from.Until}}}
+		p := Promotion{Cluster: m.ClusterName(), Status: standby.Status{Primary: from.Cluster, Times: backup.Times{Began: from.Began, Until: from.Until}, PassedOver: from.PassedOver}}
 		if e.member.Load() {
 			p.Trouble = e.whyNotReady(e.hosts.Status())
 			p.Serves = !m.IsLoading() && e.settled

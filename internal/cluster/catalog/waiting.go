@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,9 +81,15 @@ func (b *Bootstrap) hearFounder(answer *wire.Greeting) {
 	}
 }
 
+// ErrFounderSilent ends a founding without refusing its order, which then waits for all the founders as at first.
+var ErrFounderSilent = errors.New("one of the founders does not answer")
+
 func (b *Bootstrap) onFoundingFailed(err error) {
 	b.Logger.Error("cannot found the cluster", "error", err)
 	b.founding = false
+	if errors.Is(err, ErrFounderSilent) {
+		return
+	}
 	b.failure = err.Error()
 	b.failedUntil = b.Runtime.Now() + failureStandsFor
 }

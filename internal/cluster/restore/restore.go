@@ -38,6 +38,8 @@ type Config struct {
 	Loop, Background loop.Loop
 	// TakePart is set on a standby; see replica.Origin.
 	TakePart func(b *backup.Backup, slots keys.Range, dir string, at store.Position) (*store.Import, error)
+	// Prepared is too. It returns the origin of a backup that the node has loaded for a promotion, or nil.
+	Prepared func(name string) *Origin
 }
 
 // An Origin is that backup. The founder chooses it, and every other node takes the one that the catalog then names.
@@ -58,18 +60,22 @@ const checkFlagsWithin = 2 * time.Second
 // flags that ask for another restore. So it then returns nil if the storage does not answer, or no longer has the backup.
 func Open(config Config, m *catalog.Map) (*Origin, error) {
 	if m.Restored() == nil || m.Founding() == nil || m.IsLoading() {
-		return open(config, config.At)
+		return open(config)
 	}
 	inTime := config.LimitWait(checkFlagsWithin)
-	o, _ := open(config, config.At)
+	o, _ := open(config)
 	if !inTime() {
 		return nil, nil
 	}
 	return o, nil
 }
 
-func open(config Config, at time.Time) (*Origin, error) {
-	b, err := backup.Choose(config.Place, at)
+func open(config Config) (*Origin, error) {
+	return openBy(config, func() (*backup.Backup, error) { return backup.Choose(config.Place, config.At) })
+}
+
+func openBy(config Config, find func() (*backup.Backup, error)) (*Origin, error) {
+	b, err := find()
 	var o *Origin
 	if err == nil {
 		o, err = From(config, b)
@@ -119,13 +125,27 @@ func Age(b backup.Times, at, now time.Time) string {
 // Refound makes the first change of a new cluster's catalog that of a restored one. It waits for the backup's storage
 // and for backups, which may be nil, because it records the restore in both.
 func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Place) error {
-	if err := cmp.Or(o.Ambiguity, o.FindFiles(), o.refusalOfRepeats()); err != nil {
-		return fmt.Errorf("%s: %w", o.config.flag(), err)
+	generation, err := o.Reserve(cluster, backups)
+	if err == nil {
+		o.Begin(first, generation)
 	}
-	generation, err := o.claimGeneration(cluster, backups)
+	return err
+}
+
+// Reserve is the part of Refound that can fail. Its generation serves for any backup of the same cluster.
+func (o *Origin) Reserve(cluster uint64, backups backup.Place) (generation uint32, err error) {
+	err = cmp.Or(o.Ambiguity, o.FindFiles(), o.refusalOfRepeats())
+	if err == nil {
+		generation, err = o.claimGeneration(cluster, backups)
+	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", o.config.flag(), err)
+		return 0, fmt.Errorf("%s: %w", o.config.flag(), err)
 	}
+	return generation, nil
+}
+
+// Begin is the rest of Refound.
+func (o *Origin) Begin(first *record.Change, generation uint32) {
 	o.config.Logger.Warn("restoring a backup, which lacks the writes after its time", "backup", o.Name, "time", time.UnixMilli(o.Began).UTC(), "age", Age(o.Times, o.config.At, o.config.Now()))
 	catalog.Refound(first, o.Name, o.catalog, o.Parts, generation)
 	first.Restored.Began = o.Began
@@ -133,7 +153,6 @@ func (o *Origin) Refound(first *record.Change, cluster uint64, backups backup.Pl
 	first.Restored.AskedFor = max(0, o.config.At.UnixMilli())
 	first.Restored.Promoted = o.config.isStandby()
 	first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
-	return nil
 }
 
 // refusalOfRepeats returns an error if an earlier release's backup may remember a call whose repeat this build would not recognise.
@@ -191,8 +210,17 @@ func (o *Origin) follow(m *catalog.Map, done func()) {
 	}
 	o.following = true
 	config := o.config
+	var founders *Origin
+	if config.isStandby() {
+		founders = config.Prepared(m.Restored().Backup)
+	}
 	config.Background.Post(func() {
-		founders, err := open(config, time.UnixMilli(m.Restored().Began))
+		var err error
+		if r := m.Restored(); founders == nil {
+			founders, err = openBy(config, func() (*backup.Backup, error) {
+				return backup.Reopen(config.Place, r.Backup, backup.Times{Began: r.Began, Until: r.Until})
+			})
+		}
 		if err == nil && founders.Name != m.Restored().Backup {
 			err = anotherBackup(m, founders.Name)
 		}

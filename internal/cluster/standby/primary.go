@@ -19,7 +19,7 @@ type primary struct {
 	// place and at are the node's flags, and own is its folder.
 	place, own backup.Place
 	at         time.Time
-	// claimant is only a proposal until points is set.
+	// claimant is only a proposal until the node first tries to claim. So copies of its folder from before that are rivals.
 	claimant uint64
 
 	points backup.Points
@@ -35,7 +35,7 @@ func (p *primary) choose() (b *backup.Backup, err error) {
 		}
 	}
 	if err := p.points.CheckSuccession(p.claimant); errors.Is(err, backup.ErrSuperseded) {
-		return nil, fmt.Errorf("%w: unless that is this standby, start these nodes on empty --data folders to follow it", err)
+		return nil, fmt.Errorf("%w: unless that is this standby, start these nodes on empty --data folders to follow it, or with --restore if it is lost", err)
 	}
 	switch {
 	case p.at.IsZero():
@@ -65,14 +65,13 @@ func (p *primary) bind() error {
 			_, err = backup.Claim(p.own, primaryFile, cluster)
 		}
 	}
-	if err == nil {
-		_, err = backup.Claim(p.own, claimantFile, p.claimant)
-	}
 	if err != nil {
 		return err
 	}
 	claimant, err := backup.Claimant(p.own, claimantFile)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		claimant = p.claimant
+	} else if err != nil {
 		return err
 	}
 	points, err := backup.FindPoints(p.place, cluster)
@@ -81,6 +80,24 @@ func (p *primary) bind() error {
 		p.points = points
 	}
 	return err
+}
+
+// claim can be repeated, also after a restart.
+func (p *primary) claim() error {
+	if _, err := backup.Claim(p.own, claimantFile, p.claimant); err != nil {
+		return err
+	}
+	return p.points.ClaimSuccession(p.claimant)
+}
+
+// fullBackupAfter returns the folder of a full backup that is newer than a point. It is empty if none is seen, or if the operator has named a time.
+func (p *primary) fullBackupAfter(b *backup.Backup) string {
+	if p.at.IsZero() {
+		if full, _ := b.FullBackupAfter(p.place); full != nil {
+			return full.Place.String()
+		}
+	}
+	return ""
 }
 
 // discover returns the cluster of the backup that a restore would take, unless that cluster has been superseded.
@@ -96,7 +113,7 @@ func (p *primary) discover() (cluster uint64, err error) {
 	}
 	err = points.CheckSuccession(0)
 	if errors.Is(err, backup.ErrSuperseded) {
-		err = fmt.Errorf("%w, so this node waits for a point of the next primary", err)
+		err = fmt.Errorf("%w, so this node waits for a point of the next primary: if that was lost before its first, use --restore", err)
 	}
 	return cluster, err
 }

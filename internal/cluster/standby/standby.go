@@ -6,7 +6,7 @@ package standby
 
 import (
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -31,14 +31,15 @@ type Config struct {
 	// Dir is the standby's own folder, on the file system of the replicas' stores.
 	Dir   string
 	Store store.Options
-	// Claimant is a random number other than zero.
-	Claimant uint64
+	Rand  *rand.Rand
+	Send  Send
 }
 
 const (
 	lookEvery = 500 * time.Millisecond
 	// retryLoadAfter is longer, because an attempt may read gigabytes before it meets the same damage.
-	retryLoadAfter = 10 * time.Second
+	retryLoadAfter   = 10 * time.Second
+	fullBackupsEvery = 5 * time.Second
 )
 
 // A Standby belongs to the control loop.
@@ -54,9 +55,18 @@ type Standby struct {
 	busy    bool
 	next    func()
 	roundAt time.Duration
+	// task is the founder's latest preparation, which keeps the node from following the primary up to heldUntil.
+	task      *task
+	heldUntil time.Duration
+	// prepared has the last two points that the node has loaded for it, of which a promotion takes one.
+	prepared [2]*restore.Origin
+	// poll is nil unless the node is the founder, and is promoting the standby.
+	poll *poll
 	// cleared says that the folder has been deleted.
 	cleared bool
 	status  Status
+	// fullBackupsAt is when the node next looks for those.
+	fullBackupsAt time.Duration
 }
 
 // Status says how far one node has got.
@@ -66,18 +76,21 @@ type Status struct {
 	backup.Times
 	// Trouble says why it cannot load the newest, or is empty.
 	Trouble string
+	// PassedOver is the folder of a full backup that is newer than that point, or is empty.
+	PassedOver string
 }
 
 // Start begins to follow the primary, unless the node's cluster has been founded. It returns the origin of that cluster too.
 func Start(config Config) (*Standby, *restore.Origin) {
 	s := &Standby{
 		config:  config,
-		primary: &primary{place: config.Place, at: config.At, own: backup.OnDisk(config.Store.FS, config.Dir), claimant: config.Claimant},
+		primary: &primary{place: config.Place, at: config.At, own: backup.OnDisk(config.Store.FS, config.Dir), claimant: config.Rand.Uint64() | 1},
 		mirrors: &mirrors{dir: config.Dir, options: config.Store, logger: config.Logger, all: map[keys.Range]*mirror{}},
 	}
 	s.config.TakePart = func(b *backup.Backup, slots keys.Range, dir string, at store.Position) (*store.Import, error) {
 		return s.mirrors.of(slots).take(b, dir, at)
 	}
+	s.config.Prepared = s.preparedOrigin
 	for range max(1, config.Self.Cores) {
 		s.loaders = append(s.loaders, config.Runtime.NewLoop(loop.Background))
 	}
@@ -110,6 +123,7 @@ func (s *Standby) onCatalog() {
 		return
 	}
 	s.cleared = true
+	s.prepared = [2]*restore.Origin{}
 	s.loaders[0].Post(func() {
 		if err := errors.Join(s.mirrors.keepOnly(nil), s.config.Store.FS.RemoveAll(s.config.Dir)); err != nil {
 			s.config.Logger.Warn("cannot delete what is left of the standby", "error", err)
@@ -121,11 +135,19 @@ func (s *Standby) tick() {
 	if s.founded.Load() {
 		return
 	}
-	if roster := s.config.Roster(); roster != nil && !s.busy && s.config.Runtime.Now() >= s.roundAt {
+	if roster := s.config.Roster(); roster != nil && !s.busy && s.config.Runtime.Now() >= max(s.roundAt, s.heldUntil) {
 		s.busy = true
-		s.catchUp(roster, func(*backup.Backup, error) { s.release() })
+		s.catchUp(roster, s.primary.choose, func(error) { s.release() })
 	}
 	s.config.Loop.After(lookEvery, s.tick)
+}
+
+// whenIdle runs a round, which must call release, after any that is running. It takes the place of one that waits.
+func (s *Standby) whenIdle(round func()) {
+	s.next = round
+	if !s.busy {
+		s.release()
+	}
 }
 
 func (s *Standby) release() {
@@ -145,12 +167,12 @@ func (s *Standby) onStorage(loader int, work func() error, done func(error)) {
 	})
 }
 
-// catchUp brings the mirrors that the node needs among some founders to the newest point.
-func (s *Standby) catchUp(founders []*record.Member, done func(*backup.Backup, error)) {
+// catchUp brings the mirrors that the node needs among some founders to a point.
+func (s *Standby) catchUp(founders []*record.Member, choose func() (*backup.Backup, error), done func(error)) {
 	var b *backup.Backup
 	var parts []keys.Range
 	s.onStorage(0, func() (err error) {
-		b, err = s.primary.choose()
+		b, err = choose()
 		if err != nil || s.founded.Load() {
 			return err
 		}
@@ -159,14 +181,14 @@ func (s *Standby) catchUp(founders []*record.Member, done func(*backup.Backup, e
 	}, func(err error) {
 		if err != nil || len(parts) == 0 {
 			s.report(b, err)
-			done(b, err)
+			done(err)
 			return
 		}
 		s.load(b, parts, done)
 	})
 }
 
-func (s *Standby) load(b *backup.Backup, parts []keys.Range, done func(*backup.Backup, error)) {
+func (s *Standby) load(b *backup.Backup, parts []keys.Range, done func(error)) {
 	failures := make([]error, len(parts))
 	left := len(parts)
 	for i, slots := range parts {
@@ -181,83 +203,37 @@ func (s *Standby) load(b *backup.Backup, parts []keys.Range, done func(*backup.B
 				s.roundAt = s.config.Runtime.Now() + retryLoadAfter
 			}
 			s.report(b, err)
-			done(b, err)
+			done(err)
 		})
 	}
 }
 
 func (s *Standby) report(b *backup.Backup, err error) {
 	if err == nil {
-		s.status = Status{Primary: b.Changes[0].Cluster, Times: b.Times}
+		passedOver := s.status.PassedOver
+		if b.Times != s.status.Times {
+			passedOver = ""
+		}
+		s.status = Status{Primary: b.Changes[0].Cluster, Times: b.Times, PassedOver: passedOver}
+		s.lookForFullBackup(b)
 	} else if err.Error() != s.status.Trouble && !s.founded.Load() {
 		s.status.Trouble = err.Error()
 		s.config.Logger.Error("the standby cannot load the newest point", "error", err)
 	}
 }
 
-// Promote runs on the founder. It claims the primary's place, and makes first the first change of a cluster that begins from the newest point.
-// It claims nothing if the node cannot load that point. After an error the node is still a standby. backups is as for Origin.Refound.
-func (s *Standby) Promote(first *record.Change, backups backup.Place, done func(*restore.Origin, error)) {
-	if s.busy {
-		s.next = func() {
-			s.busy = false
-			s.Promote(first, backups, done)
-		}
+func (s *Standby) lookForFullBackup(b *backup.Backup) {
+	if s.config.Runtime.Now() < s.fullBackupsAt {
 		return
 	}
-	s.busy = true
-	fail := func(err error) {
-		s.release()
-		done(nil, err)
-	}
-	s.catchUp(first.Members, func(b *backup.Backup, err error) {
-		if err != nil {
-			fail(err)
-			return
+	s.fullBackupsAt = s.config.Runtime.Now() + fullBackupsEvery
+	var folder string
+	s.onStorage(0, func() error {
+		folder = s.primary.fullBackupAfter(b)
+		return nil
+	}, func(error) {
+		if b.Times == s.status.Times {
+			s.status.PassedOver = folder
 		}
-		s.onStorage(0, func() error { return s.claim(b) }, func(err error) {
-			if err != nil {
-				fail(err)
-				return
-			}
-			// The primary may have added a point before it saw the claim. It would be lost, and a mirror cannot go back from it.
-			s.catchUp(first.Members, func(last *backup.Backup, err error) {
-				if err != nil {
-					last = b
-				}
-				s.refound(last, first, backups, done, fail)
-			})
-		})
-	})
-}
-
-// claim checks a point as a restore would, before it does what cannot be undone.
-func (s *Standby) claim(b *backup.Backup) error {
-	if _, err := restore.From(s.config.Config, b); err != nil {
-		return err
-	}
-	if err := b.FindFiles(); err != nil {
-		return err
-	}
-	if err := s.primary.points.ClaimSuccession(s.primary.claimant); err != nil {
-		return fmt.Errorf("cannot claim the primary's place: %w", err)
-	}
-	return nil
-}
-
-func (s *Standby) refound(b *backup.Backup, first *record.Change, backups backup.Place, done func(*restore.Origin, error), fail func(error)) {
-	var origin *restore.Origin
-	s.onStorage(0, func() (err error) {
-		origin, err = restore.From(s.config.Config, b)
-		if err != nil {
-			return err
-		}
-		return origin.Refound(first, first.Cluster, backups)
-	}, func(err error) {
-		if err != nil {
-			fail(fmt.Errorf("the primary's place is claimed, so repeat the promotion after you have mended this: %w", err))
-			return
-		}
-		done(origin, nil)
 	})
 }

@@ -574,7 +574,10 @@ type Restoration struct {
 	// The founder's --restore-at, or zero.
 	AskedFor int64 `protobuf:"varint,8,opt,name=asked_for,json=askedFor,proto3" json:"asked_for,omitempty"`
 	// The cluster was a standby, and has claimed the place of the one that was backed up.
-	Promoted      bool `protobuf:"varint,9,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	Promoted bool `protobuf:"varint,9,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	// For a promotion, the peer addresses of that cluster's nodes, and the folder of a full backup that was newer than the point.
+	FormerPeers   []string `protobuf:"bytes,10,rep,name=former_peers,json=formerPeers,proto3" json:"former_peers,omitempty"`
+	PassedOver    string   `protobuf:"bytes,11,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +673,20 @@ func (x *Restoration) GetPromoted() bool {
 		return x.Promoted
 	}
 	return false
+}
+
+func (x *Restoration) GetFormerPeers() []string {
+	if x != nil {
+		return x.FormerPeers
+	}
+	return nil
+}
+
+func (x *Restoration) GetPassedOver() string {
+	if x != nil {
+		return x.PassedOver
+	}
+	return ""
 }
 
 type Member struct {
@@ -2154,7 +2171,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf2\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb6\x02\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
@@ -2166,7 +2183,11 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1b\n" +
 	"\tasked_for\x18\b \x01(\x03R\baskedFor\x12\x1a\n" +
-	"\bpromoted\x18\t \x01(\bR\bpromoted\"\xd8\x04\n" +
+	"\bpromoted\x18\t \x01(\bR\bpromoted\x12!\n" +
+	"\fformer_peers\x18\n" +
+	" \x03(\tR\vformerPeers\x12\x1f\n" +
+	"\vpassed_over\x18\v \x01(\tR\n" +
+	"passedOver\"\xd8\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +

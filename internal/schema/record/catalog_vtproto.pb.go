@@ -624,6 +624,22 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PassedOver) > 0 {
+		i -= len(m.PassedOver)
+		copy(dAtA[i:], m.PassedOver)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PassedOver)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.FormerPeers) > 0 {
+		for iNdEx := len(m.FormerPeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerPeers[iNdEx])
+			copy(dAtA[i:], m.FormerPeers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerPeers[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.Promoted {
 		i--
 		if m.Promoted {
@@ -2389,6 +2405,16 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.Promoted {
 		n += 2
+	}
+	if len(m.FormerPeers) > 0 {
+		for _, s := range m.FormerPeers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.PassedOver)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4654,6 +4680,70 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Promoted = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerPeers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerPeers = append(m.FormerPeers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOver", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOver = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

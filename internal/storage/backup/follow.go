@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -18,6 +19,43 @@ func FindPoints(place Place, cluster uint64) (Points, error) {
 		return Points{place}, err
 	}
 	return PointsOf(place, cluster), err
+}
+
+// Reopen opens the backup that another node has chosen. A point is opened by its name, whatever else the place has by now.
+func Reopen(place Place, name string, times Times) (*Backup, error) {
+	var cluster uint64
+	point := Point{Times: times}
+	if _, err := fmt.Sscanf(name, pointNameLayout, &cluster, &point.Number); err != nil {
+		if full, err := Open(place.Sub(name)); err == nil {
+			return full, nil
+		}
+		return Choose(place, time.UnixMilli(times.Began)) // Its folder has another name, or is the place itself.
+	}
+	points, err := FindPoints(place, cluster)
+	if err != nil {
+		return nil, err
+	}
+	if point.Incomplete, err = points.points().Has(point.name() + incompleteSuffix); err != nil {
+		return nil, err
+	}
+	return points.Open(point)
+}
+
+// FullBackupAfter returns the newest whole full backup in a --backup-dir that a point's cluster began after the point, or nil.
+func (b *Backup) FullBackupAfter(root Place) (*Backup, error) {
+	names, err := root.List("")
+	slices.Sort(names)
+	for _, name := range slices.Backward(names) {
+		f := parseFolder(name)
+		// The point's catalog has the times of the earlier ones, which spares opening them.
+		if f.fields != 3 || f.cluster != b.Changes[0].Cluster || f.version()-1 < uint64(len(b.Changes)) && b.Changes[f.version()-1].LoggedAt <= b.Began {
+			continue
+		}
+		if full, err := Open(root.Sub(name)); err == nil && full.Began > b.Began {
+			return full, nil
+		}
+	}
+	return nil, err
 }
 
 // Newest opens the newest point. It reads only what is new since one that is known, which may be nil, and returns that if no other is later.

@@ -22,6 +22,7 @@ import (
 //	catalog/FIRST-LAST-ID       some changes of the catalog, and the id of the last
 //	orders/NUMBER               keeps out the nodes that an operator has given up; see fence.go
 //	promoted                    says that a standby has taken the cluster's place; see succession.go
+//	promoting-CLAIMANT          a standby's bid for that
 type Points struct{ Place Place }
 
 // Numbers are padded, so that names are in order of time.
@@ -29,6 +30,8 @@ const (
 	clusterLayout = "%016x"
 	numberLayout  = "%016d"
 	pointLayout   = numberLayout + "-%d-%d"
+	// pointNameLayout is that of Backup.Name.
+	pointNameLayout = clusterLayout + "-point-%d"
 )
 
 // PointsOf returns where a cluster keeps its points under root.
@@ -153,7 +156,7 @@ func (p Points) open(point Point, earlier *Backup) (*Backup, error) {
 	if len(b.Changes) == 0 {
 		return nil, fmt.Errorf("%s has no catalog", p.points().Sub(point.name()))
 	}
-	b.Name = fmt.Sprintf(clusterLayout+"-point-%d", b.Changes[0].Cluster, point.Number)
+	b.Name = fmt.Sprintf(pointNameLayout, b.Changes[0].Cluster, point.Number)
 	for _, chain := range b.chains {
 		b.Parts = append(b.Parts, keys.Range{First: chain.FirstSlot, Last: chain.LastSlot})
 	}

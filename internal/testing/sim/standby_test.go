@@ -16,7 +16,6 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/backup"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -197,6 +196,13 @@ func (s watched) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 	return &watchedFile{File: file, read: func() { s.opened[name]++ }}, nil
 }
 
+func (s watched) List(dir string) ([]string, error) {
+	if s.cutOff.Load() {
+		return nil, fs.ErrClosed
+	}
+	return s.FS.List(dir)
+}
+
 func (s watched) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if s.cutOff.Load() {
 		return nil, fs.ErrClosed
@@ -335,7 +341,6 @@ func TestDamageThatOnlyAnotherNodeMeetsClaimsNothing(t *testing.T) {
 		w.open()
 		w.awaitPoint()
 	})
-	var claim error
 	require.Empty(t, simulate(t, r.standbyPlan(1, 6), logs(), func(w *world) {
 		r.showAll(w)
 		b, err := r.folder.Newest(nil)
@@ -345,10 +350,9 @@ func TestDamageThatOnlyAnotherNodeMeetsClaimsNothing(t *testing.T) {
 		w.must(file.Close() == nil, "the file stays whole")
 		w.sleep(10 * time.Second)
 		w.must(slices.ContainsFunc(w.nodes, func(n *node) bool { return n.promotion(false).Trouble != "" }), "no node has met the damage")
-		w.eventually(10*time.Second, func() bool { return w.anyNode().promotion(true).Refusal != "" })
-		claim = r.folder.CheckSuccession(0)
+		w.must(w.eventually(10*time.Second, func() bool { return w.anyNode().promotion(true).Refusal != "" }), "the promotion is not refused")
+		w.must(r.folder.CheckSuccession(0) == nil, "the promotion has claimed the primary's place")
 	}).failures)
-	knownissue.Expect(t, "promotion-misses-damage", backup.ErrSuperseded.Error(), func(t testing.TB) { require.NoError(t, claim) })
 }
 
 func TestAStandbyThatHasLostTheClaimFoundsNothing(t *testing.T) {
@@ -367,8 +371,7 @@ func TestAStandbyThatHasLostTheClaimFoundsNothing(t *testing.T) {
 	}).failures)
 }
 
-// The claim is made, but the range of keys cannot be. The founder then restarts.
-func TestAPromotionThatHasFailedAfterItsClaimCanBeRepeated(t *testing.T) {
+func TestAPromotionThatCannotReserveItsKeysClaimsNothing(t *testing.T) {
 	t.Parallel()
 	r, keys := recordWaiters(t, 1, 2)
 	p := r.standbyPlan(1, 3)
@@ -378,9 +381,107 @@ func TestAPromotionThatHasFailedAfterItsClaimCanBeRepeated(t *testing.T) {
 		last := r.showAll(w)
 		storage.fails.Store(true)
 		refusal := w.promote().Refusal
-		w.must(strings.Contains(refusal, "repeat the promotion") && r.folder.CheckSuccession(0) != nil, "the promotion says %q", refusal)
+		w.must(strings.Contains(refusal, "cannot record this restore") && r.folder.CheckSuccession(0) == nil, "the promotion says %q", refusal)
 		storage.fails.Store(false)
 		w.stopAll(record.Reboot, w.nodes...)()
+		w.mustPromoteAt(last)
+		w.mustHaveOnly(keys)
+	}).failures)
+}
+
+// claimed is storage that runs a function as soon as it has a standby's claim.
+type claimed struct {
+	vfs.FS
+	then *func()
+}
+
+func onClaim(p *plan) (then *func()) {
+	then = new(func())
+	p.archive = claimed{p.archive, then}
+	return then
+}
+
+func (c claimed) Link(from, to string) error {
+	err := c.FS.Link(from, to)
+	if err == nil && c.PathBase(to) == "promoted" {
+		(*c.then)()
+	}
+	return err
+}
+
+// The claim is made, but the founder cannot read it back. All nodes then restart.
+func TestAPromotionThatHasFailedAfterItsClaimCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	r, keys := recordWaiters(t, 1, 2)
+	p := r.standbyPlan(1, 3)
+	storage := watch(&p)
+	*onClaim(&p) = func() { storage.cutOff.Store(true) }
+	require.Empty(t, simulate(t, p, logs(), func(w *world) {
+		last := r.showAll(w)
+		refusal := w.promote().Refusal
+		w.must(strings.Contains(refusal, "promote again") && r.folder.CheckSuccession(0) != nil, "the promotion says %q", refusal)
+		storage.cutOff.Store(false)
+		w.stopAll(record.Reboot, w.nodes...)()
+		w.mustPromoteAt(last)
+		w.mustHaveOnly(keys)
+	}).failures)
+}
+
+// The standby has six nodes, and the damage is in a shard that its founder does not hold.
+func TestAPointThatComesWithTheClaimIsTakenOnlyIfItIsSound(t *testing.T) {
+	t.Parallel()
+	for _, isSound := range []bool{true, false} {
+		t.Run(fmt.Sprint(isSound), func(t *testing.T) {
+			t.Parallel()
+			var keys []record.Key
+			var early int
+			r := recordPrimary(t, pointsPlan(1, 6, time.Second, 0), func(w *world) {
+				w.open()
+				w.awaitPoint()
+				early = len(w.points())
+				for range 40 {
+					keys = append(keys, w.mustStart(w.waiter()))
+				}
+				w.awaitPoint()
+			})
+			p := r.standbyPlan(1, 6)
+			then := onClaim(&p)
+			require.Empty(t, simulate(t, p, logs(), func(w *world) {
+				want := r.show(w, early)
+				w.awaitStandbyAt(want)
+				*then = func() {
+					b, _ := r.folder.Open(r.showAll(w))
+					if files := b.Chain(b.Parts[len(b.Parts)-1]).Files; !isSound {
+						last := files[len(files)-1]
+						file, _ := r.archive.Create(r.path(fmt.Sprintf("rows/%016d-%016x", last.Point, last.Nonce)), vfs.WriteCategoryUnspecified)
+						_ = file.Close()
+					}
+				}
+				if isSound {
+					want = r.points[len(r.points)-1]
+				} else {
+					keys = nil
+				}
+				w.mustPromoteAt(want)
+				w.mustHaveOnly(keys)
+			}).failures)
+		})
+	}
+}
+
+func TestAStandbyIsPromotedBesideAnotherClustersBackup(t *testing.T) {
+	t.Parallel()
+	r, keys := recordWaiters(t, 1, 2)
+	p := pointsPlan(2, 1, time.Second, 0)
+	p.archive = r.archive
+	other := recordPrimary(t, p, func(w *world) { w.awaitPoint() })
+	folder := other.folder.Place.String()
+	require.NoError(t, r.archive.Rename(folder, folder+".hidden"))
+	require.Empty(t, simulate(t, r.standbyPlan(1, 3), logs(), func(w *world) {
+		last := r.showAll(w)
+		w.awaitStandbyAt(last)
+		w.must(r.archive.Rename(folder+".hidden", folder) == nil, "the other cluster's folder stays hidden")
+		other.showAll(w)
 		w.mustPromoteAt(last)
 		w.mustHaveOnly(keys)
 	}).failures)
@@ -414,7 +515,7 @@ func TestAPrimaryThatIsCutOffFromItsStorageServesUntilItSeesTheClaim(t *testing.
 		restart := w.stop(record.Kill, away)
 		storage.cutOff.Store(true)
 		w.must(backup.PointsOf(bucket, w.catalog().Cluster).ClaimSuccession(1) == nil, "the standby cannot claim")
-		folder := w.pointsFolder()
+		folder := backup.PointsOf(bucket, w.catalog().Cluster)
 		points, _ := folder.List()
 		w.sleep(30 * time.Second)
 		w.mustStart(w.waiter())
