@@ -146,10 +146,30 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 		}
 		response = take(api.StoreDocument_COMMIT)
 	}
+	if response.Code == api.Code_OK && isThere {
+		response = s.confirmContent(ctx, u.Tenant, d)
+	}
 	if response.Code == api.Code_OK {
 		return &api.Response{Result: &api.Response_Document{Document: d}}
 	}
 	return response
+}
+
+// confirmContent answers an upload whose row is there already. A restore can bring back a row whose object has been removed.
+// That object is not written again, since no shard would know to remove it after a deletion that came meanwhile.
+func (s *Service) confirmContent(ctx context.Context, tenant string, d *api.Document) *api.Response {
+	found := s.Find(api.AsNode(ctx), tenant, d.Id, d.ContentHash)
+	if found.Code == api.Code_OK {
+		var content io.ReadCloser
+		if content, found = s.Open(ctx, found.GetDocument()); found == nil {
+			_ = content.Close() // It has only been opened.
+			return new(api.Response)
+		}
+	}
+	if found.Code == api.Code_NOT_FOUND { // The upload is a repeat, and its document has been deleted since.
+		return new(api.Response)
+	}
+	return found
 }
 
 // hasLesserRole reports whether the caller has only grants for some things in place of a role.
@@ -199,5 +219,5 @@ func (s *Service) Open(ctx context.Context, d *api.Document) (io.ReadCloser, *ap
 	}
 	s.Logger.Error("the store lacks a document's object", "object", d.Object)
 	return nil, api.Failure(api.Code_INVALID_STATE, "the store lacks the content of this document: "+
-		"it was deleted after the backup that the cluster was restored from, or the store is an older copy")
+		"it was deleted after the backup that the cluster was restored from, or the store is an older copy. Delete it, and then upload it anew if you need it")
 }

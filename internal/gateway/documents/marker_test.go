@@ -22,6 +22,8 @@ type cluster struct {
 	name     string
 	store    uint64
 	document *api.Document
+	// hasRow says that an upload meets that document.
+	hasRow   bool
 	discards []*api.Discard
 	// nodes says of each whether it runs.
 	nodes map[*Service]bool
@@ -37,6 +39,9 @@ func (c *cluster) answer(req *api.Request) *api.Response {
 		}
 		return &api.Response{Key: c.store}
 	case *api.Request_StoreDocument:
+		if c.hasRow {
+			return new(api.Response)
+		}
 		if op.StoreDocument.Step == api.StoreDocument_COMMIT {
 			c.document = op.StoreDocument.Document
 		}
@@ -138,6 +143,16 @@ func TestANodeWithAnotherStoreNeitherAcknowledgesNorForgets(t *testing.T) {
 	require.Empty(t, left)
 	require.Zero(t, right.Collect(t.Context(), 1))
 	require.Equal(t, api.Code_INVALID_STATE, read(t, right, c.document))
+}
+
+func TestAnUploadIsNotAcknowledgedByARowWhoseObjectIsGone(t *testing.T) {
+	c := &cluster{name: "restored"}
+	s := c.node(t, t.TempDir())
+	require.Equal(t, api.Code_OK, upload(t, s))
+	c.hasRow = true
+	require.Equal(t, api.Code_OK, upload(t, s))
+	require.NoError(t, s.Store.Remove(t.Context(), c.document.Object))
+	require.Equal(t, api.Code_INVALID_STATE, upload(t, s))
 }
 
 func TestARestoredClusterRemovesNothingUntilItIsGivenTheStore(t *testing.T) {
