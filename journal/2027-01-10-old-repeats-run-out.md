@@ -65,6 +65,6 @@ The price is one variable and a restart, even for a change that is a year old. `
 
 ## What is left
 
-- The old `connect` publishes unmarked messages for as long as it runs after the switch, and the refusal of migrations does not grow with that.
+- The old `connect` publishes unmarked messages for as long as it runs after the switch, and the refusal of migrations [now grows with that](bugs/2027-01-10-old-connect-doubles-input.md).
 - That refusal reads the times to live of the instance's models and the target, and not of other versions.
 - No node can be downgraded during the wait, as during the wait for a shard.

@@ -193,12 +193,12 @@ func (p *proposer) listRefusals() {
 }
 
 // The problem: an event that a migration adds passes over the inputs that its instance has had, which it knows by their marks.
-// The messages of cluster version 3 have none.
+// The messages of cluster version 3, and of its connect, have none.
 //
 // The invariant: no migration adds an event for a source while the instance may have had an unmarked input of it that is still
 // buffered, or may be repeated.
 
-// Unmarked says until when a shard was of that version, or zero, and for how long a sender may repeat. Both are in milliseconds.
+// Unmarked says until when the instance may have taken such a message, or zero, and for how long a sender may repeat. Both are in milliseconds.
 type Unmarked struct{ Until, DedupWindow int64 }
 
 func (u Unmarked) check(inst *Instance, p *migrationPlan, now int64) *Refusal {

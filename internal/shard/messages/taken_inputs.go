@@ -7,6 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // The problem: a call or a record has one message for each name and key among the versions of a process. An instance can meet
@@ -23,10 +24,21 @@ func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 		taken := cmp.Or(mw.takenInput(w, a.Input), &record.TakenInput{Definition: w.inst.DefinitionKey})
 		narrowed, _ := mw.takenWith(taken, w, w.Element(), a, r)
 		mw.Rows.Put(takenInputKey(w.inst.Key, a.Input), mw.Encode(narrowed))
+	} else if len(a.Receivers) > 0 {
+		mw.Rows.Put(takenInputKey(w.inst.Key, 0), rows.Key{}.Number(uint64(mw.Meta.Now)))
 	}
 	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
 		mw.Rows.Put(takenInputKey(w.inst.Key, api.MarkOfConnector(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
 	}
+}
+
+// UnmarkedUntil returns the time after which an instance has taken no connector's input without a mark, or zero. The connect of
+// cluster version 3 sends those for as long as it runs, so the row of the mark zero has the time of the last.
+func (mw *Waits) UnmarkedUntil(instance uint64) int64 {
+	if row := mw.Rows.Get(takenInputKey(instance, 0)); row != nil {
+		return max(mw.Meta.UnmarkedUntil, int64(rows.Number(row)))
+	}
+	return mw.Meta.UnmarkedUntil
 }
 
 // hasTakenInput reports whether an instance has had a message's input, so that an element must not get it by r, which may be nil.
