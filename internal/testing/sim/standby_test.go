@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -506,6 +507,7 @@ func TestAPrimaryThatIsCutOffFromItsStorageServesUntilItSeesTheClaim(t *testing.
 	p := pointsPlan(1, 3, time.Second, 0)
 	bucket := backup.OnDisk(p.archive, backupDir)
 	storage := watch(&p)
+	var acknowledged bool
 	mustRecover(t, p, func(w *world) {
 		w.awaitPoint()
 		for _, n := range w.nodes {
@@ -519,6 +521,7 @@ func TestAPrimaryThatIsCutOffFromItsStorageServesUntilItSeesTheClaim(t *testing.
 		points, _ := folder.List()
 		w.sleep(30 * time.Second)
 		w.mustStart(w.waiter())
+		acknowledged = true
 
 		storage.cutOff.Store(false)
 		w.sleep(2100 * time.Millisecond)
@@ -539,6 +542,9 @@ func TestAPrimaryThatIsCutOffFromItsStorageServesUntilItSeesTheClaim(t *testing.
 			n.revive()
 		}
 		mustHaveStopped()
+	})
+	knownissue.Limit(t, "cut-off-primary-loses-writes", "after the claim", func(t testing.TB) {
+		require.False(t, acknowledged, "a start is acknowledged 30 s after the claim")
 	})
 }
 
@@ -573,4 +579,31 @@ func TestAStandbyThatHasLostANodeIsPromotedWithAShorterList(t *testing.T) {
 		w.mustPromoteAt(last)
 		w.mustHaveOnly(keys)
 	}).failures)
+}
+
+// The message was acknowledged in time, but after the last point. The promotion comes after the deadline.
+func TestAnOverdueTimerFiresBeforeALostMessageIsSentAgain(t *testing.T) {
+	t.Parallel()
+	var key record.Key
+	var message record.Request
+	var before int
+	r := recordPrimary(t, pointsPlan(1, 1, time.Second, 0), func(w *world) {
+		w.open()
+		start := w.waiter()
+		start.Delay = time.Minute
+		key = w.mustStart(start)
+		w.awaitPoint()
+		before = len(w.points())
+		message = w.identify(record.Request{Op: record.Publish, Name: mail, Box: start.Box, TTL: time.Minute, Last: true})
+		w.must(w.insist(message).OK() && w.countEvents(key, record.MessageReceived) == 1, "the primary has not taken the message")
+	})
+	var taken int
+	require.Empty(t, simulate(t, r.standbyPlan(1, 1), logs(), func(w *world) {
+		w.mustPromoteAt(r.show(w, before))
+		w.awaitReady()
+		w.sleep(5 * time.Second)
+		w.insist(message)
+		taken = w.countEvents(key, record.MessageReceived)
+	}).failures)
+	knownissue.Limit(t, "overdue-timers-beat-resends", "the deadline has won", func(t testing.TB) { require.Equal(t, 1, taken, "the deadline has won") })
 }
