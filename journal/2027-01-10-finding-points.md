@@ -20,8 +20,8 @@ A folder is listed in one call, as before.
 
 ## A clock that was set back
 
-Numbers never go back, so they then run ahead of the points' times. A search that meets such a point lists all. So does one for a time
-with milliseconds that names no point, since it may be the `TIME` of a point that the search has missed.
+Numbers never go back, so they then run ahead of the points' times. A search that meets such a point lists all. One for a time
+with milliseconds that names no point lists all later ones, since it may be the `TIME` of a point that the search has missed.
 
 If the clock has passed a whole second twice, more than 1,000 points apart, that second may choose a point of the first pass. It then
 has no write from after that time by either reading of the clock.

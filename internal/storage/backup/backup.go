@@ -199,6 +199,34 @@ func (b *Backup) findParts() error {
 	return nil
 }
 
+// metaTable has only a shard's first row, which is a record.Meta.
+const metaTable = 1
+
+// lastWrite returns a time after which no write of a full backup was sent. That is the latest of its shards' times.
+func (b *Backup) lastWrite() (int64, error) {
+	times := make([]int64, len(b.Parts))
+	err := atOnce(b.Parts, func(i int, slots keys.Range) error {
+		r, err := b.OpenPart(slots)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		chunk, err := r.Next()
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return store.VisitChunk(chunk, func(key, value []byte) error {
+			if meta := new(record.Meta); len(key) == 1 && key[0] == metaTable && meta.UnmarshalVT(value) == nil {
+				times[i] = meta.Now
+			}
+			return nil
+		})
+	})
+	return slices.Max(times), err
+}
+
 // Rows reads one shard's rows, as the chunks of a store's export.
 type Rows struct {
 	Next  store.Chunks

@@ -163,8 +163,7 @@ func (b *Backup) hasEraAfter(stamp uint64) bool {
 }
 
 // Choose opens the backup in a place that a restore to a time takes, or the last for the zero time. A backup's own
-// time, Began, names it. Any other time gets the newest one of either kind that fits: a point that has no write from after
-// that time, or a full backup that began by then, since that does not know where its writes end.
+// time, Began, names it. Any other time gets the newest one of either kind that has no write from after that time.
 //
 // The choice does not depend on which backups are sound. If the one that is meant is not, or may not be, that is an error.
 func Choose(place Place, at time.Time) (*Backup, error) {
@@ -180,12 +179,19 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 	dated := slices.DeleteFunc(slices.Clone(all), func(l Listed) bool { return l.undated != nil })
 	slices.Reverse(dated)
 	var b *Backup
-	if i := indexFor(at, dated); i >= 0 {
+	for i := indexFor(at, dated); i >= 0; i = indexFor(at, dated) {
 		b, err = dated[i].Open()
+		if err == nil && b.chains == nil && !at.IsZero() && b.Began != at.UnixMilli() {
+			dated[i].Until, err = b.lastWrite()
+		}
 		if err != nil {
 			return nil, refuseOlder(err, all)
 		}
-		b.Ambiguity = checkSuccessive(dated[i:])
+		if indexFor(at, dated) == i {
+			b.Ambiguity = checkSuccessive(dated[i:])
+			break
+		}
+		b = nil
 	}
 	last := lastOfEachCluster(all)
 	for _, l := range all {
@@ -206,9 +212,9 @@ func listFor(place Place, at time.Time) ([]Listed, error) {
 	}
 	millis := at.UnixMilli()
 	all, err := list(place, func(p Points) ([]Point, error) { return p.near(millis) })
-	// A time with milliseconds may be that of a point which lies elsewhere, because the clock has passed that time twice.
+	// A time with milliseconds may be that of a point which comes later, because the clock has passed that time twice.
 	if err == nil && millis%1000 != 0 && !slices.ContainsFunc(all, func(l Listed) bool { return l.Began == millis }) {
-		return List(place)
+		return list(place, func(p Points) ([]Point, error) { return p.nearAndAfter(millis) })
 	}
 	return all, err
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -22,7 +21,7 @@ import (
 //     disks are set back. Publish checks that against the last point, and else has every shard begin a new chain.
 //     Before the first point nothing is pruned, so that one may use any file that is there, whoever had it written.
 //  2. A point is whole only if its publisher has found each of its files, since a node may have written to other storage.
-//  3. Pruning picks the last point that is old enough and still has all its files, and removes the points before it. It then removes the
+//  3. Pruning picks the last point that is old enough and is sound (prune.go), and removes the points before it. It then removes the
 //     files that are no later than that point, and which that point does not use. No later point uses those, whoever publishes it and when.
 //  4. The catalog's files are small, and are never removed.
 
@@ -218,61 +217,4 @@ func (l *Ledger) write(point Point, contents *record.Point) error {
 		}
 	}
 	return w.Finish()
-}
-
-// lastWhole returns the last point that ended by some time and has all its files. contents is nil if there is none.
-func (p Points) lastWhole(by int64) (point Point, contents *record.Point, err error) {
-	points, err := p.near(by)
-	for _, point := range slices.Backward(points) {
-		if point.Until > by || point.Incomplete {
-			continue
-		}
-		contents, err := p.read(point)
-		if err == nil {
-			err = p.find(fileNames(contents.Shards), contents.Catalog)
-		}
-		if err == nil {
-			return point, contents, nil
-		} else if !BreaksChain(err) {
-			return Point{}, nil, err
-		}
-	}
-	return Point{}, nil, err
-}
-
-// filesPerRemoval are removed side by side, since all shards write side by side too.
-const filesPerRemoval = 64
-
-// Prune returns the removals that leave what a restore to any time from oldest on needs. They must be made in order,
-// and none after one has failed. It always keeps the last whole point.
-func (p Points) Prune(oldest int64) (removals []func() error, err error) {
-	kept, contents, err := p.lastWhole(oldest)
-	if contents == nil {
-		return nil, err
-	}
-	used := fileNames(contents.Shards)
-	for _, place := range []struct {
-		Place
-		before uint64
-	}{{p.points(), kept.Number}, {p.rows(), kept.Number + 1}} {
-		before := fmt.Sprintf(numberLayout, place.before)
-		names, err := place.List(before)
-		if err != nil {
-			return nil, err
-		}
-		slices.Sort(names)
-		names = slices.DeleteFunc(names, func(name string) bool {
-			// A file that was never finished has a dot in front.
-			var number, rest uint64
-			_, foreign := fmt.Sscanf(strings.TrimPrefix(name, "."), numberLayout+"-%1x", &number, &rest)
-			_, isUsed := slices.BinarySearch(used, name)
-			return foreign != nil || number >= place.before || isUsed
-		})
-		for batch := range slices.Chunk(names, filesPerRemoval) {
-			removals = append(removals, func() error {
-				return atOnce(batch, func(_ int, name string) error { return place.Remove(name) })
-			})
-		}
-	}
-	return removals, nil
 }

@@ -193,14 +193,14 @@ func (p Points) find(rows, catalog []string) error {
 }
 
 // atOnce makes a request for each of some files, several at a time, and returns all errors in order.
-func atOnce(names []string, request func(i int, name string) error) error {
+func atOnce[F any](files []F, request func(i int, file F) error) error {
 	const limit = 16
 	var requests errgroup.Group
 	requests.SetLimit(limit)
-	failures := make([]error, len(names))
-	for i, name := range names {
+	failures := make([]error, len(files))
+	for i, file := range files {
 		requests.Go(func() error {
-			failures[i] = request(i, name)
+			failures[i] = request(i, file)
 			return nil
 		})
 	}

@@ -76,7 +76,7 @@ func (s *Scrub) Step(contents *record.Point, budget int, now time.Duration) (fou
 			found.Bytes += s.reader.bytes - before
 		} else if s.choose(now) {
 			budget -= openingBytes
-			err = s.open()
+			s.reader, s.next, err = s.openFile(s.file)
 		} else {
 			break
 		}
@@ -132,16 +132,15 @@ func (s *Scrub) choose(now time.Duration) (found bool) {
 	return found
 }
 
-func (s *Scrub) open() (err error) {
-	s.reader, err = openLabelled(s.placeOf(s.file), s.file.name, s.file.name)
+// openFile returns a file and its records, each of which is checked as it is read.
+func (p Points) openFile(f File) (*Reader, store.Chunks, error) {
+	r, err := openLabelled(p.placeOf(f), f.name, f.name)
 	if err != nil {
-		return err
+		return nil, nil, err
+	} else if f.OfCatalog {
+		return r, r.Next, nil
 	}
-	s.next = s.reader.Next
-	if !s.file.OfCatalog {
-		s.next = s.reader.chunks()
-	}
-	return nil
+	return r, r.chunks(), nil
 }
 
 func (s *Scrub) close() {

@@ -103,8 +103,26 @@ func (p Points) near(at int64) ([]Point, error) {
 	if slices.ContainsFunc(s.seen, Point.isOutOfStep) {
 		return p.List()
 	}
+	return s.inOrder(), nil
+}
+
+// nearAndAfter adds all the points whose numbers are from that time on.
+func (p Points) nearAndAfter(at int64) ([]Point, error) {
+	near, err := p.near(at)
+	if err != nil {
+		return nil, err
+	}
+	s := &search{p, near}
+	page, isLast, err := s.pageFrom(NextPoint(0, at, false))
+	for err == nil && !isLast {
+		page, isLast, err = s.pageFrom(page[len(page)-1].Number + 1)
+	}
+	return s.inOrder(), err
+}
+
+func (s *search) inOrder() []Point {
 	slices.SortStableFunc(s.seen, func(a, b Point) int { return cmp.Compare(a.Number, b.Number) })
-	return slices.Compact(s.seen), nil
+	return slices.Compact(s.seen)
 }
 
 // isOutOfStep reports whether the point's number does not tell its time.

@@ -87,7 +87,7 @@ func TestAWeekOfPointsIsSearchedInAFewPages(t *testing.T) {
 			return last.Began, err
 		}, now - every},
 		{"pruning", func() (int64, error) {
-			kept, _, err := points.lastWhole(now - week + 100*every + 500)
+			kept, _, err := points.lastSound(now - week + 100*every + 500)
 			return kept.Began, err
 		}, now - week + 100*every},
 	} {
