@@ -44,7 +44,8 @@ func TestARestoredClusterRefusesToRunAsAStandby(t *testing.T) {
 // The primary's --backup-dir is a link, which comes to lead elsewhere.
 func TestAPrimaryThatCannotSeeTheClaimIsToldOfIt(t *testing.T) {
 	t.Parallel()
-	backups, link := t.TempDir(), filepath.Join(t.TempDir(), "backups")
+	backups := t.TempDir()
+	link := filepath.Join(t.TempDir(), "backups")
 	require.NoError(t, os.Symlink(backups, link))
 	old := found(t, 3, "--cores", "1", "--backup-dir", link, "--backup-every", "300ms")
 	standby := startProcesses(t, localcluster.Config{Nodes: 1, Flags: []string{"--cores", "1", "--standby-of", backups}})

@@ -66,7 +66,9 @@ var errSilent = errors.New("a node does not answer")
 func (s *Standby) prepare(founders []*record.Member, b *backup.Backup, done func(error)) {
 	p := &poll{Preparation: &wire.Preparation{Id: s.config.Rand.Uint64(), Founder: s.config.Self.PeerAddress, Founders: founders}, answers: map[string]*answer{}, done: done}
 	if b != nil {
-		p.Backup, p.Began, p.Until = b.Name, b.Began, b.Until
+		p.Backup = b.Name
+		p.Began = b.Began
+		p.Until = b.Until
 	}
 	for _, m := range founders {
 		p.answers[m.PeerAddress] = &answer{new(wire.Readiness), s.config.Runtime.Now()}

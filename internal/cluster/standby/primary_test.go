@@ -10,7 +10,9 @@ import (
 )
 
 func TestTwoCopiesOfAFoundersFolderAreRivals(t *testing.T) {
-	storage, disk, copied := vfs.NewMem(), vfs.NewMem(), vfs.NewMem()
+	storage := vfs.NewMem()
+	disk := vfs.NewMem()
+	copied := vfs.NewMem()
 	require.NoError(t, storage.MkdirAll("backups", 0o700))
 	_, err := backup.Claim(backup.OnDisk(disk, "/standby"), primaryFile, 7)
 	require.NoError(t, err)

@@ -160,11 +160,12 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 func (s *Service) confirmContent(ctx context.Context, tenant string, d *api.Document) *api.Response {
 	found := s.Find(api.AsNode(ctx), tenant, d.Id, d.ContentHash)
 	if found.Code == api.Code_OK {
-		var content io.ReadCloser
-		if content, found = s.Open(ctx, found.GetDocument()); found == nil {
+		content, refusal := s.Open(ctx, found.GetDocument())
+		if refusal == nil {
 			_ = content.Close() // It has only been opened.
-			return new(api.Response)
+			return found
 		}
+		found = refusal
 	}
 	if found.Code == api.Code_NOT_FOUND { // The upload is a repeat, and its document has been deleted since.
 		return new(api.Response)

@@ -35,7 +35,8 @@ func Reopen(place Place, name string, times Times) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	if point.Incomplete, err = points.points().Has(point.name() + incompleteSuffix); err != nil {
+	point.Incomplete, err = points.points().Has(point.name() + incompleteSuffix)
+	if err != nil {
 		return nil, err
 	}
 	return points.Open(point)

@@ -33,7 +33,8 @@ func (s *search) page(after string) (points []Point, isLast bool, err error) {
 		} else if err != nil {
 			return nil, false, err
 		}
-		points, isLast = parsePoints(names), !more
+		points = parsePoints(names)
+		isLast = !more
 		if more {
 			after = slices.Max(names)
 		}

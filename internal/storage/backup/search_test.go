@@ -181,7 +181,8 @@ func TestPruningRemovesFilesSideBySide(t *testing.T) {
 		require.NoError(t, err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		began, removed := time.Now(), new(sync.Map)
+		began := time.Now()
+		removed := new(sync.Map)
 		removals, err := PointsOf(slowPlace{root, removed}, 7).Prune(h.last.Until)
 		require.NoError(t, err)
 		for _, remove := range removals {
