@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,7 @@ start -> work -> visit -> end`))))
 
 	for _, n := range c.Nodes {
 		require.NoError(t, n.Stop())
+		require.NoError(t, os.Truncate(n.LogFile, 0)) // Any later panic fails the test.
 		n.Binary = binary
 		require.NoError(t, n.Start())
 	}

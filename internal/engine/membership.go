@@ -57,7 +57,7 @@ func (s *membership) once(subject string, task func(done func())) {
 }
 
 func (s *membership) tell(cmd *record.CatalogCommand, done func()) {
-	s.router.Send(&router.Request{To: router.Catalog, Body: wire.Marshal(cmd), Done: func(*wire.Reply) { done() }})
+	s.router.Send((&router.Request{To: router.Catalog, Body: wire.Marshal(cmd)}).Regardless(done))
 }
 
 // admit asks the catalog to list a node. The node asks again if this fails.
@@ -103,13 +103,15 @@ func (s *membership) watch() {
 func (s *membership) giveUp(node uint64) {
 	s.once(fmt.Sprint("node ", node), func(done func()) {
 		s.logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
-		s.router.Send(&router.Request{To: router.Catalog, Body: wire.Marshal(&record.CatalogCommand{Gone: node}), Done: func(reply *wire.Reply) {
-			if reply != nil && reply.Status == wire.Reply_DONE {
+		s.router.Send(&router.Request{
+			To: router.Catalog, Body: wire.Marshal(&record.CatalogCommand{Gone: node}),
+			OnAnswer: func(*wire.Reply) {
 				s.givenUp[node]++
 				delete(s.silences, node)
-			}
-			done()
-		}})
+				done()
+			},
+			OnFailure: func(router.Failure) { done() },
+		})
 	})
 }
 
@@ -140,13 +142,11 @@ func (s *membership) finishMove(id uint64) {
 			s.tell(&record.CatalogCommand{Outcome: &record.MoveOutcome{Move: id}}, done)
 			return
 		}
-		s.router.Send(&router.Request{To: router.Shard(successors[0].Id), Kind: wire.Call_PING, Done: func(reply *wire.Reply) {
-			if reply != nil && reply.Status == wire.Reply_DONE {
-				ask(successors[1:], done)
-			} else {
-				done()
-			}
-		}})
+		s.router.Send(&router.Request{
+			To: router.Shard(successors[0].Id), Kind: wire.Call_PING,
+			OnAnswer:  func(*wire.Reply) { ask(successors[1:], done) },
+			OnFailure: func(router.Failure) { done() },
+		})
 	}
 	if move := s.catalog.Map().Move(id); move != nil {
 		s.once(moveName(id), func(done func()) { ask(move.To[1:], done) })

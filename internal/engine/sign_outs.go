@@ -26,15 +26,16 @@ func (e *Engine) callSignOuts(kind wire.Call_Kind, body []byte, done func([]*rec
 		return
 	}
 	e.loop.Post(func() {
-		e.router.Send(&router.Request{To: router.Catalog, Kind: kind, Body: body, Deadline: e.runtime.Now() + router.Timeout, Done: func(reply *wire.Reply) {
-			switch {
-			case reply == nil || reply.Status != wire.Reply_DONE:
-				done(nil, errors.New("the catalog does not answer"))
-			case reply.Response.GetCode() != api.Code_OK:
-				done(nil, errors.New(reply.Response.Detail))
-			default:
-				done(reply.Ack.GetSignOuts(), nil)
-			}
-		}})
+		e.router.Send(&router.Request{
+			To: router.Catalog, Kind: kind, Body: body, Deadline: e.runtime.Now() + router.Timeout,
+			OnAnswer: func(reply *wire.Reply) {
+				if reply.Response.GetCode() != api.Code_OK {
+					done(nil, errors.New(reply.Response.Detail))
+				} else {
+					done(reply.Ack.GetSignOuts(), nil)
+				}
+			},
+			OnFailure: func(router.Failure) { done(nil, errors.New("the catalog does not answer")) },
+		})
 	})
 }

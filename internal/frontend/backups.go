@@ -178,10 +178,12 @@ func noSuchBackup(id uint64) *api.Response {
 func (q *backupStatus) ask(slots keys.Range, answered func(rest uint32)) {
 	q.backup.Shards++
 	req := &router.Request{To: router.Slot(slots.First), Kind: wire.Call_CONTROL_STATE, Deadline: q.deadline}
-	req.Done = func(reply *wire.Reply) {
+	// The catalog may know that the backup is whole although the shard is down.
+	req.OnFailure = func(router.Failure) { req.OnAnswer(new(wire.Reply)) }
+	req.OnAnswer = func(reply *wire.Reply) {
 		rest := slots.Last + 1
 		defer func() { answered(rest) }()
-		state := reply.GetControlState()
+		state := reply.ControlState
 		m := q.core.Catalog.Map()
 		shard := m.Placement(req.Group())
 		// If the cache is merely behind, a later backup has taken this one's place, so the shard will not end it either.

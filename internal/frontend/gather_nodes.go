@@ -72,17 +72,15 @@ func (g *gathering) askNode(shards []*record.Placement) {
 	*g.questions = append(*g.questions, q)
 	g.caller.Router.Send(&router.Request{
 		To: router.Shard(shards[0].Id), Kind: wire.Call_GATHER, Body: wire.Marshal(question), Deadline: g.deadline, FailFast: true,
-		Done: func(reply *wire.Reply) {
-			q.takeMerged(reply)
-			g.answered()
-		},
+		OnAnswer:  func(reply *wire.Reply) { q.takeMerged(reply.Response, reply.More) },
+		OnFailure: func(router.Failure) { q.takeMerged(nil, false) },
 	})
 }
 
 // takeMerged takes a node's answer, which may be nil, and asks the shards that it says nothing of.
-func (q *nodeQuestion) takeMerged(reply *wire.Reply) {
+func (q *nodeQuestion) takeMerged(response *api.Response, more bool) {
+	defer q.answered()
 	q.ended = true
-	response := reply.GetResponse()
 	if refusesWholeRead(response) {
 		q.refusal = response
 		return
@@ -93,7 +91,7 @@ func (q *nodeQuestion) takeMerged(reply *wire.Reply) {
 	}
 	q.nodeCounts = true
 	if covered != nil {
-		q.absorb(response, reply.More)
+		q.absorb(response, more)
 		q.coverage.Position = append(q.coverage.Position, covered.Position...)
 	}
 	for _, shard := range q.shards {

@@ -108,15 +108,14 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		return
 	}
 	lookUp := lookUpOf(p.command, p.processID, f.Runtime.Now()+lookUpTimeout)
-	lookUp.Done = func(reply *wire.Reply) { p.lookedUp(lookUp.To, response, reply.GetResponse()) }
+	lookUp.OnAnswer = func(reply *wire.Reply) { p.lookedUp(lookUp.To, response, reply.Response) }
+	lookUp.OnFailure = func(router.Failure) { p.done(response) }
 	f.route(lookUp)
 }
 
-// lookedUp tells the client what was found, which is nil if the leader did not answer.
+// lookedUp tells the client what was found.
 func (p *possibleRepeat) lookedUp(to router.Address, refusal, found *api.Response) {
 	switch {
-	case found == nil:
-		p.done(refusal)
 	case found.Code == api.Code_NOT_FOUND:
 		p.done(api.NoEarlierAttempt(refusal))
 	case found.Code == api.Code_UNKNOWN:
@@ -135,13 +134,11 @@ func (p *possibleRepeat) lookedUp(to router.Address, refusal, found *api.Respons
 // term that was over. The look-up is a linearizable read that begins later, so it sees each of them that will ever be committed.
 func (c *call) resolveInDoubt(reason string) {
 	lookUp := lookUpOf(c.Body, c.processID, c.Deadline)
-	lookUp.Done = func(reply *wire.Reply) {
-		switch found := reply.GetResponse(); {
-		case found == nil:
-			c.queueForRetry(reason)
-		case found.Code == api.Code_NOT_FOUND:
+	lookUp.OnFailure = func(router.Failure) { c.queueForRetry(reason) }
+	lookUp.OnAnswer = func(reply *wire.Reply) {
+		if reply.Response.Code == api.Code_NOT_FOUND {
 			c.finish(c.refused(reason))
-		default:
+		} else {
 			c.StaysStart = false
 			c.attempt()
 		}

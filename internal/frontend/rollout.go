@@ -70,16 +70,20 @@ func (w *rolloutWait) await(slots keys.Range) {
 // leader to look at its node's cache of the catalog.
 func (w *rolloutWait) ask(slots keys.Range, pause time.Duration, answered func(rest uint32)) {
 	req := &router.Request{To: router.Slot(slots.First), Body: wire.Marshal(w.query), Deadline: w.deadline}
-	req.Done = func(reply *wire.Reply) {
-		progress := w.progress(reply.GetAck())
-		switch {
-		case reply == nil:
+	again := func() { w.core.Loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause), answered) }) }
+	req.OnAnswer = func(reply *wire.Reply) {
+		if progress := w.progress(reply.Ack); progress != nil && progress.CatalogVersion >= w.version {
+			answered(progress.LastSlot + 1)
+		} else {
+			again()
+		}
+	}
+	req.OnFailure = func(failure router.Failure) {
+		if failure.Cause == router.NoReply {
 			w.behind = append(w.behind, req.Group())
 			answered(slots.Last + 1)
-		case progress == nil, progress.CatalogVersion < w.version: // A refusal has none.
-			w.core.Loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause), answered) })
-		default:
-			answered(progress.LastSlot + 1)
+		} else {
+			again()
 		}
 	}
 	w.core.Router.Send(req)

@@ -276,8 +276,9 @@ func (g *Gossip) refresh() {
 	m := g.Cache.Map()
 	g.Router.Send(&router.Request{
 		To: router.Catalog, Kind: wire.Call_READ, Body: binary.AppendUvarint(nil, m.Version()), Deadline: g.Runtime.Now() + catalogTimeout,
-		Done: func(reply *wire.Reply) {
-			if reply.GetResponse() == nil || reply.Response.Code != api.Code_OK {
+		OnFailure: func(router.Failure) { finish(false) },
+		OnAnswer: func(reply *wire.Reply) {
+			if reply.Response == nil || reply.Response.Code != api.Code_OK {
 				finish(false)
 				return
 			}

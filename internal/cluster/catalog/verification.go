@@ -133,12 +133,11 @@ func (g *Gossip) settleUnlessEnded(shard uint64) {
 	s.checks = s.checks + 1
 	g.Router.Send(&router.Request{
 		To: router.Shard(shard), Kind: wire.Call_READ, Deadline: g.Runtime.Now() + catalogTimeout,
-		Done: func(reply *wire.Reply) {
+		OnAnswer: func(*wire.Reply) {
 			s.checking = false
-			if reply != nil && reply.Status == wire.Reply_DONE {
-				g.settle()
-			}
+			g.settle()
 		},
+		OnFailure: func(router.Failure) { s.checking = false },
 	})
 }
 

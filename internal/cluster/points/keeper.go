@@ -250,7 +250,7 @@ func (k *keeper) watchLoading(r *round) {
 			}
 			k.Router.Send(&router.Request{
 				To: router.Catalog, Kind: wire.Call_WRITE, Body: wire.Marshal(&record.CatalogCommand{Loaded: true}),
-				Deadline: k.Runtime.Now() + router.Timeout, Done: func(*wire.Reply) { again() },
+				Deadline: k.Runtime.Now() + router.Timeout, OnAnswer: func(*wire.Reply) { again() }, OnFailure: func(router.Failure) { again() },
 			})
 		})
 	}

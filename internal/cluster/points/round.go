@@ -56,13 +56,17 @@ func (k *keeper) poll(r *round, done func(ended bool)) {
 	}
 	for _, shard := range r.waitsFor(k.Catalog.Map()) {
 		open++
-		k.Router.Send(&router.Request{To: router.Shard(shard.Id), Kind: wire.Call_CONTROL_STATE, Deadline: k.Runtime.Now() + pollTimeout, Done: func(reply *wire.Reply) {
-			part := cmp.Or(reply.GetControlState().GetPoint(), new(record.ControlEntry))
-			if reply.GetControlState() != nil && (r.number == 0 || part.Backup > r.number || part.Backup == r.number && part.Ended) {
-				r.ended[shard.Id] = part
-			}
-			answered()
-		}})
+		k.Router.Send(&router.Request{
+			To: router.Shard(shard.Id), Kind: wire.Call_CONTROL_STATE, Deadline: k.Runtime.Now() + pollTimeout,
+			OnAnswer: func(reply *wire.Reply) {
+				part := cmp.Or(reply.ControlState.GetPoint(), new(record.ControlEntry))
+				if reply.ControlState != nil && (r.number == 0 || part.Backup > r.number || part.Backup == r.number && part.Ended) {
+					r.ended[shard.Id] = part
+				}
+				answered()
+			},
+			OnFailure: func(router.Failure) { answered() },
+		})
 	}
 	answered()
 }

@@ -16,7 +16,7 @@ func TestADirectReplyAnswersOnlyAYoungAttempt(t *testing.T) {
 	for age, want := range map[time.Duration]uint64{DirectReplyLife: byDirectReply, DirectReplyLife + tick: byLeader} {
 		r := newRig(t)
 		var answers []uint64
-		r.router.Send(&Request{To: Slot(0), TakesDirectReply: true, Done: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
+		r.router.Send(&Request{To: Slot(0), TakesDirectReply: true, OnAnswer: func(reply *wire.Reply) { answers = append(answers, reply.Response.Key) }})
 		r.answerPing(2, shard, 2, 1)
 		call := r.takeAttempt(2).call
 		// The router also plays the leader's, to which a neighbour forwards the call.

@@ -224,11 +224,12 @@ func (in *reign) queue(w *write, reply func(*wire.Reply)) {
 // write sends a write through any lane of any node.
 func (f *fleet) write() {
 	w := new(write)
-	w.Request = Request{To: Slot(0), Body: binary.BigEndian.AppendUint32(nil, uint32(len(f.writes))), Done: func(reply *wire.Reply) {
+	w.Request = Request{To: Slot(0), Body: binary.BigEndian.AppendUint32(nil, uint32(len(f.writes)))}
+	onLastReply(&w.Request, func(reply *wire.Reply) {
 		require.False(f.t, w.ended, "a write was done twice")
 		w.ended = true
 		w.reply = reply
-	}}
+	})
 	f.writes = append(f.writes, w)
 	routers := f.runs[1+f.rand.IntN(4)].lanes.routers
 	routers[f.rand.IntN(len(routers))].Send(&w.Request)

@@ -100,7 +100,7 @@ func TestInquiriesAreBoundedAndRoutesTakeTurns(t *testing.T) {
 	for group := range uint64(routes) {
 		rt := r.router.route(1000 + group)
 		*rt = route{group: rt.group, leader: 2, via: 2, term: 1}
-		r.router.Send(&Request{To: Shard(rt.group), Kind: wire.Call_READ, Done: func(*wire.Reply) {}})
+		r.router.Send((&Request{To: Shard(rt.group), Kind: wire.Call_READ}).Regardless(func() {}))
 	}
 	r.clock.Advance(ticks * tick)
 	asked := map[uint64]bool{}

@@ -73,9 +73,9 @@ func (r *Router) adopt(req *Request, ended uint64) {
 // finish ends a request.
 func (r *Router) finish(req *Request, reply *wire.Reply) {
 	if req.home == r {
-		req.Done(reply)
+		req.end(reply)
 	} else {
-		req.home.Loop.Post(func() { req.Done(reply) })
+		req.home.Loop.Post(func() { req.end(reply) })
 	}
 }
 

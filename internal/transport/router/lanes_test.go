@@ -49,7 +49,7 @@ func TestARequestStaysInDoubtAndKeepsItsDeadlineThroughThreeLanes(t *testing.T) 
 	r, running := newLanesRig(t)
 	r.beginSplit() // The catalog gets no further.
 	var doneOn []lane.ID
-	req := &Request{To: Slot(0), Done: func(*wire.Reply) { doneOn = append(doneOn, *running) }}
+	req := (&Request{To: Slot(0)}).Regardless(func() { doneOn = append(doneOn, *running) })
 	r.router.Send(req)
 	r.clock.Advance(tick)
 	r.answerPing(2, shard, 2, 1)
@@ -107,7 +107,7 @@ func TestRepliesFindTheirLanes(t *testing.T) {
 
 func TestEachLaneKnowsThatAGroupIsDown(t *testing.T) {
 	r, _ := newLanesRig(t)
-	r.router.Send(&Request{To: Slot(0), FailFast: true, Done: func(*wire.Reply) {}})
+	r.router.Send((&Request{To: Slot(0), FailFast: true}).Regardless(func() {}))
 	r.clock.Advance(2 * Timeout)
 	require.True(t, r.router.Down(Slot(0)))
 	r.answerPing(2, shard, 2, 1)

@@ -35,7 +35,7 @@ func TestInALargeClusterAReplicaThatIsAloneIsPingedOnceARound(t *testing.T) {
 		}
 		return pings
 	}
-	r.router.Send(&Request{To: Slot(0), FailFast: true, Done: func(*wire.Reply) {}})
+	r.router.Send((&Request{To: Slot(0), FailFast: true}).Regardless(func() {}))
 	answerAlone()
 	require.Equal(t, rounds, answerAlone())
 	require.True(t, r.router.Down(Slot(0)))
@@ -78,7 +78,7 @@ func TestInASmallClusterOnlyOneShardOfADeadCellIsPingedAtEachTick(t *testing.T) 
 	r.suspects = map[uint64]bool{3: true, 4: true}
 	for id := uint64(100); id < 100+shards; id++ {
 		r.groups[id] = &record.Placement{Id: id, Replicas: []uint64{2, 3, 4}}
-		r.router.Send(&Request{To: Shard(id), FailFast: true, Done: func(*wire.Reply) {}})
+		r.router.Send((&Request{To: Shard(id), FailFast: true}).Regardless(func() {}))
 	}
 	r.clock.Advance(2 * Timeout)
 	r.sent = nil

@@ -153,13 +153,27 @@ type tracked struct {
 	reply *wire.Reply
 }
 
+// onLastReply gives done the reply that a request's failure stands for, or nil if none came.
+func onLastReply(req *Request, done func(*wire.Reply)) {
+	req.OnAnswer = done
+	req.OnFailure = func(f Failure) {
+		var reply *wire.Reply
+		for status, cause := range causes {
+			if cause == f.Cause {
+				reply = &wire.Reply{Status: status, Reason: f.Reason, Model: f.Model}
+			}
+		}
+		done(reply)
+	}
+}
+
 func (r *rig) request(to Address, kind wire.Call_Kind) *tracked {
 	req := &tracked{Request: Request{To: to, Kind: kind, Body: []byte("body")}}
-	req.Done = func(reply *wire.Reply) {
+	onLastReply(&req.Request, func(reply *wire.Reply) {
 		require.False(r.t, req.done, "the request was done twice")
 		req.done = true
 		req.reply = reply
-	}
+	})
 	r.router.Send(&req.Request)
 	return req
 }
