@@ -193,6 +193,7 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 	}
 	resp := neverSent
 	hasTurn := false
+	unanswered := 0
 	at := c.pool.Pick()
 	if as != nil && as.stays {
 		at = c.pool.Prefer(as.node)
@@ -212,8 +213,9 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 		if as != nil {
 			as.sentAt = time.Now()
 		}
-		// A poll that was broken off would lease jobs to nobody.
-		isBrief := isFirst && wait == 0 && req.GetActivateJobs() == nil
+		// A poll that was broken off would lease jobs to nobody. Any other call may leave all nodes but one, and
+		// then waits, so that a large request on slow links is not repeated for ever.
+		isBrief := unanswered < max(1, len(c.lines)-1) && wait == 0 && req.GetActivateJobs() == nil
 		resp = c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout + wait, Brief: isBrief})
 		for resp.ExpiredPosition != 0 {
 			// A renewal takes a second request, so that no attempt which the client has given up leads to one.
@@ -227,6 +229,9 @@ func (c *Client) callAs(ctx context.Context, req *api.Request, wait time.Duratio
 				as.node = at
 			}
 			return resp, nil
+		}
+		if resp.Code == api.Code_UNKNOWN {
+			unanswered++
 		}
 		if resp.Code == api.Code_UNKNOWN && !inDoubt && req.RequestId != "" {
 			inDoubt = true

@@ -106,13 +106,16 @@ func TestTheCallsOfASilentNodeAreSoonRepeatedThroughAnother(t *testing.T) {
 
 func TestASilentNodeIsLeftWhicheverOthersAreSilentToo(t *testing.T) {
 	for sound := range 3 {
-		synctest.Test(t, func(t *testing.T) {
-			c, nodes := pacedCluster(t, 10*time.Millisecond)
-			c.offer(t, time.Second)
-			nodes[(sound+1)%3].freeze(3 * time.Second)
-			nodes[(sound+2)%3].freeze(3 * time.Second)
-			require.Less(t, c.offer(t, 4*time.Second), 500*time.Millisecond)
-		})
+		// A call that has left the first may come to the second just as that freezes.
+		for apart := time.Duration(0); apart <= 200*time.Millisecond; apart += 25 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				c, nodes := pacedCluster(t, 10*time.Millisecond)
+				c.offer(t, 100*time.Millisecond)
+				nodes[(sound+1)%3].freeze(time.Second)
+				time.AfterFunc(apart, func() { nodes[(sound+2)%3].freeze(time.Second) })
+				require.Less(t, c.offer(t, 1300*time.Millisecond), 500*time.Millisecond)
+			})
+		}
 	}
 }
 

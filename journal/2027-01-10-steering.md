@@ -26,7 +26,7 @@ A prototype of that rule took the usual p99 on 400 machines from 322 to 206 ms. 
 | Breaking off when a line has sent nothing for 0.1 s | A stall of the client's own process would put every call in doubt. |
 | Probing the quiet node and one other, and breaking off if only the other answers | Chosen. |
 
-Only a first attempt is broken off, so that a large request on a slow link cannot be repeated for ever. Polls stay, since one that is given up can leave jobs leased to nobody. For a while so did a message with a short time to live, which [a late attempt could renew](bugs/2027-01-10-late-attempt-renews-message.md).
+A call is broken off at most once for each node but one, so that a large request on a slow link cannot be repeated for ever. Polls stay, since one that is given up can leave jobs leased to nobody. For a while so did a message with a short time to live, which [a late attempt could renew](bugs/2027-01-10-late-attempt-renews-message.md).
 
 Six nodes shared a busy machine with the generator: `bench shipments --nodes 6 --rate 1500 --duration 25s --residents 0 --unpinned`, in turn with and without `--no-steering`. No run had a wrong answer.
 

@@ -8,6 +8,8 @@
 
 **Fix.** An answer of any other node will do. The client probes them in a random order, twice as many every 20 ms, and stops once the node itself answers.
 
+That alone left 2 of 1,600 starts waiting for 10 s, in two of four freezes. They had been repeated through the second silent node before that was found out, and only a first attempt was ever broken off. Now a call can leave all nodes but one.
+
 **Cost.** A few more probes while several nodes are silent.
 
 **Test.** `TestASilentNodeIsLeftWhicheverOthersAreSilentToo` in `client`.

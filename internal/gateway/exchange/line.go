@@ -53,7 +53,7 @@ func DialOptions() []grpc.DialOption {
 type Call struct {
 	Body    Raw
 	Timeout time.Duration
-	// Brief says that the node has no reason to hold it, and that it has not been tried before. A Pool judges a line by those, and breaks no others off.
+	// Brief says that the node has no reason to hold it, and that its caller would rather repeat it than wait. A Pool judges a line by those, and breaks no others off.
 	Brief bool
 }
 
