@@ -85,7 +85,14 @@ func needsTenants(caller *api.Caller, req *api.Request) bool {
 	if poll := req.GetActivateJobs(); poll != nil && (len(poll.Tenants) > 0 || caller.Tenants.IsNamed()) {
 		return true
 	}
-	return !caller.ReachesAllTenants() || req.Tenant != "" || req.GetEvaluateConditions().GetDefinitionKey() != 0
+	return !caller.ReachesAllTenants() || req.Tenant != "" || sharesIDByKey(req)
+}
+
+// sharesIDByKey reports whether a request's id is qualified by the tenant of a deployed key. That must not depend on whether
+// the request names that tenant too, or a repeat could act again. It spares the frequent requests the making of their rule.
+func sharesIDByKey(req *api.Request) bool {
+	return req.GetEvaluateConditions().GetDefinitionKey() != 0 || req.GetDeleteResource() != nil ||
+		req.GetSuspendProcess().GetDefinitionKey() != 0 || req.GetCreateBatch().GetDefinitionKey() != 0
 }
 
 // chooseTenants settles which tenants the request reaches, or returns its refusal.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
@@ -45,6 +46,22 @@ func TestTheEngineIsToldTheTenantsOfAWideCaller(t *testing.T) {
 	scope := pass(monitor, &api.Request{Tenant: "acme", Op: &api.Request_Count{Count: new(api.Count)}}).GetCount().Scope
 	require.True(t, scope.HasProcess(api.Qualify("acme", "p")))
 	require.False(t, scope.HasProcess("p"))
+}
+
+func TestARequestToADeployedKeyHasOneIDWhetherOrNotItNamesItsTenant(t *testing.T) {
+	isActive := []*api.Condition{{Field: api.FieldState, Operands: []*api.Operand{{Text: "ACTIVE"}}}}
+	for _, req := range []*api.Request{
+		{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: 7}}},
+		{Op: &api.Request_SuspendProcess{SuspendProcess: &api.SuspendProcess{DefinitionKey: 7}}},
+		{Op: &api.Request_CreateBatch{CreateBatch: &api.BatchPlan{Type: api.BatchPlan_MIGRATE_PROCESS_INSTANCE, DefinitionKey: 7, Conditions: isActive}}},
+	} {
+		for _, tenant := range []string{"", "acme"} {
+			engine := new(lastRequest)
+			attempt := &api.Request{RequestId: "id", Tenant: tenant, Op: proto.CloneOf(req).Op}
+			gateway.Checked(engine).Submit(t.Context(), attempt, func(r *api.Response) { require.Equal(t, api.Code_OK, r.Code, r.Detail) })
+			require.Equal(t, api.Qualify("acme", "id"), engine.RequestId, "%v", attempt)
+		}
+	}
 }
 
 func TestAResultFromAnotherProcessIsWithheld(t *testing.T) {
