@@ -85,6 +85,7 @@ type (
 		Listen(f func(key uint64, inst *process.Instance, journalBytes int))
 		LastChange() uint64
 		TrimmedChange() uint64
+		LastLostChange() uint64
 		AppendChanges(dst []Change, row uint64) []Change
 		DeletedThrough(row uint64) uint64
 		Tombstone(instance uint64) *record.Tombstone

@@ -1,12 +1,16 @@
 package view
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -89,4 +93,31 @@ func TestAReaderGetsEachKeptJournalOnceAndIsToldOfAnyOther(t *testing.T) {
 		}
 		require.Equal(t, f.shard.LastChange(), f.shard.DeletedThrough(1), "the change log has rows left")
 	}
+}
+
+func TestTheExpiryOfWhatAReaderHasReadIsNoLoss(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range f.startOrders(3) {
+		f.cancel(key)
+	}
+	reader := &api.ReadFeed{Cursor: beginning()}
+	f.lines(reader)
+	for range 4 {
+		f.pass(retention)
+		f.startOrders(1)
+	}
+	require.Equal(t, 4, strings.Count(fmt.Sprint(f.lines(reader)), "INSTANCE_STARTED"))
+	require.Equal(t, api.Code_INVALID_STATE, f.feed(&api.ReadFeed{Cursor: beginning(), Limit: 1}).Code)
+}
+
+func TestTheChangesThatASplitGivesAwayAreNoLoss(t *testing.T) {
+	f := newFixture(t)
+	started := f.startOrders(10)
+	f.keep(lowHalf)
+	for range 3 {
+		f.pass(retention)
+	}
+	kept := slices.DeleteFunc(started, func(key uint64) bool { return !lowHalf.Contains(keys.Slot(key)) })
+	require.Less(t, len(kept), 10)
+	require.Equal(t, len(kept), strings.Count(fmt.Sprint(f.lines(&api.ReadFeed{Cursor: beginning()})), "INSTANCE_STARTED"))
 }

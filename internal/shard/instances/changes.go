@@ -117,6 +117,15 @@ func (cl *ChangeLog) LastChange() uint64 { return cl.Meta.LastChange }
 // TrimmedChange returns the number of the newest row that may have been trimmed.
 func (cl *ChangeLog) TrimmedChange() uint64 { return cl.Meta.TrimmedChange }
 
+// LastLostChange returns the number of the newest row that may have lost events to a trim. The gaps in later ones stand only
+// for notes of expiry, and for the changes that a split has given to another shard.
+func (cl *ChangeLog) LastLostChange() uint64 {
+	if last := cl.Meta.LastLostChange; last != nil {
+		return *last
+	}
+	return cl.Meta.TrimmedChange
+}
+
 // AppendChanges appends to dst the changes in one row of the change log. A row that has been deleted has none.
 func (cl *ChangeLog) AppendChanges(dst []Change, row uint64) []Change {
 	return appendDecoded(dst, cl.Rows.Get(changeKey(row)))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -81,6 +82,7 @@ func oldRows(after, through uint64, pause int64) []byte {
 // trimSome trims the first rows of a range, and returns the last of them. What is left of them is swept again after a pause.
 func (cl *ChangeLog) trimSome(after, through uint64, pause int64) (reached uint64, visited int) {
 	var firstLeft, lastLeft uint64
+	cl.Meta.LastLostChange = new(cl.LastLostChange())
 	isKept := cl.lookUpOnce()
 	end := min(through, after+state.RowsPerItem)
 	if cl.isMostlyKept(after, end, isKept) {
@@ -198,6 +200,9 @@ func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bo
 			cl.Rows.Delete(tombstoneKey(c.Instance))
 		}
 		if c.Version == 0 && !isOwed || isKept != nil && !isKept(c.Instance) {
+			if (c.Events > 0 || c.Erased) && cl.Slots.Contains(keys.Slot(c.Instance)) {
+				*cl.Meta.LastLostChange = max(*cl.Meta.LastLostChange, number)
+			}
 			gap++
 			continue
 		}
