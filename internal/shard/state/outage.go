@@ -8,7 +8,8 @@ import "strings"
 // The invariant: an id whose time ends during an outage is kept afterwards for as long as the outage has lasted, up to one dedup window.
 //
 // Such an outage shows as a silence in the log before a term, during which a sweep has fallen due. The leader of a shard
-// that was merely idle would have run that.
+// that was merely idle would have run that. If all replicas stand still, no term may begin, so a leader that notices its own
+// standstill says so with its sweeps.
 
 // forgettingSweeps has the kinds of sweep that can delete a request id.
 const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepMessage) + string(SweepBroadcast) + string(SweepSeenSignal) +
@@ -17,9 +18,21 @@ const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepM
 // BeginTerm is given the time of the entry before the term's first.
 func (s *State) BeginTerm(previous int64) {
 	if silence := s.Meta.Now - previous; silence > shortestOutage && min(s.Meta.SweepFloor, s.Meta.TaskFloor) <= s.Meta.Passed {
-		s.Meta.ForgetsAfter = max(s.Meta.ForgetsAfter, s.Meta.Now+min(silence, s.IdLife()))
-		s.Meta.OutageSerial = s.Meta.Serial
+		s.forgetNothingUntil(s.EndOfGrace(s.Meta.Now, silence))
 	}
+}
+
+// EndOfGrace returns until when ids are kept after a silence that ended at a time, or zero if it was too short for an outage.
+func (s *State) EndOfGrace(endedAt, silence int64) int64 {
+	if silence <= shortestOutage {
+		return 0
+	}
+	return endedAt + min(silence, s.IdLife())
+}
+
+func (s *State) forgetNothingUntil(until int64) {
+	s.Meta.ForgetsAfter = max(s.Meta.ForgetsAfter, until)
+	s.Meta.OutageSerial = s.Meta.Serial
 }
 
 // shortestOutage is longer than a change of leader, and well within the time for which every id is remembered.

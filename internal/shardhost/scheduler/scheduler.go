@@ -63,6 +63,9 @@ type Scheduler struct {
 	// committedAt is the time of the last commit, and resumedAt that of the first since an outage. Both begin with the term.
 	committedAt, resumedAt time.Duration
 	jumps                  clockJumps
+	// polledAt is the time of the last poll, and forgetsAfter is for Work.ForgetsAfter.
+	polledAt     time.Duration
+	forgetsAfter int64
 }
 
 // batches describes one flow's.
@@ -81,7 +84,7 @@ type batches struct {
 // New returns the Scheduler of a term. If parsers is nil, models are parsed on the apply loop.
 func New(l *term.Term, classifier *admission.Classifier, parsers *Parsers) *Scheduler {
 	now := l.Runtime.Now()
-	t := &Scheduler{Term: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), committedAt: now, resumedAt: now}
+	t := &Scheduler{Term: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), committedAt: now, resumedAt: now, polledAt: now}
 	t.schedules = scheduleSync{leader: l, timers: t}
 	t.parses = parseQueue{Term: l, timers: t, classifier: classifier, parsers: parsers}
 	t.parses.awaited = map[flow.ID]*awaitedModel{}
@@ -139,6 +142,7 @@ func (t *Scheduler) poll() {
 	t.schedules.poll()
 	now := t.Env.Now()
 	t.jumps.observe(now, t.Runtime.Now())
+	t.noticeStandstill(now)
 	due, next := t.findDue(now)
 	slices.SortStableFunc(due, func(a, b dueWork) int { return cmp.Compare(t.writes.lastTurn(a.flow), t.writes.lastTurn(b.flow)) })
 	for _, work := range due {
@@ -155,6 +159,13 @@ func (t *Scheduler) poll() {
 	if next != shard.Never && next-now <= term.Tick.Milliseconds() {
 		t.alarm.Within(max(time.Duration(next-now)*time.Millisecond, t.pause()))
 	}
+}
+
+// noticeStandstill takes a long pause between two polls for an outage, since every tick has one.
+func (t *Scheduler) noticeStandstill(now int64) {
+	previous := t.polledAt
+	t.polledAt = t.Runtime.Now()
+	t.forgetsAfter = max(t.forgetsAfter, t.Shard.EndOfGrace(now, (t.polledAt-previous).Milliseconds()))
 }
 
 // findDue also returns when the first work is due that is not due yet.
@@ -214,9 +225,9 @@ func (t *Scheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record.Work
 	}
 	switch work.flow {
 	case taskFlow:
-		return ticket, &record.Work{Sweeps: sweepsPerBatch, TasksOnly: true}
+		return ticket, &record.Work{Sweeps: sweepsPerBatch, TasksOnly: true, ForgetsAfter: t.forgetsAfter}
 	case expiryFlow:
-		return ticket, &record.Work{Sweeps: t.expiryPace(now).size}
+		return ticket, &record.Work{Sweeps: t.expiryPace(now).size, ForgetsAfter: t.forgetsAfter}
 	}
 	pace := t.Env.Pace()
 	batch := &record.Work{Slice: int64(pace.Slice), DeliverySpeed: int64(pace.Deliveries)}
