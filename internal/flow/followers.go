@@ -23,6 +23,9 @@ import (
 //
 // A new leader has no marks for the entries of earlier terms. It takes a steady follower that is still applying those for a slow one.
 // If another leader on its node is limited by a follower, it begins with that limit. It would otherwise learn it by overloading that follower.
+//
+// An observer must do more than keep its ground, because its move ends only once it is level. So it has to regain its lag
+// at a least pace, and is then held closer than a follower is.
 
 // A Follower is what a leader knows of another replica.
 type Follower struct {
@@ -35,6 +38,8 @@ type Follower struct {
 	Steady bool
 	// Waits says that its apply loop has lately been idle for much of the time.
 	Waits bool
+	// Observes says that it is no member, and is to take the shard over.
+	Observes bool
 }
 
 type followers struct {
@@ -77,7 +82,9 @@ func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64
 		f.marks = append(f.marks, mark{now, applied, f.work})
 	}
 	needed := len(f.marks) - 1
+	observed := false
 	for _, report := range reports {
+		observed = observed || report.Observes
 		p := f.each[report.ID]
 		if p == nil {
 			p = &progress{movedAt: now, pace: 1}
@@ -97,7 +104,11 @@ func (f *followers) tick(applied uint64, reports []Follower, leaderSpeed float64
 			limit = own
 		}
 	}
-	f.marks = f.marks[max(0, needed, len(f.marks)-maxMarks):]
+	first := max(0, needed, len(f.marks)-maxMarks)
+	if observed {
+		f.marks[first] = f.marks[max(0, needed)] // A copy can take any time, and its observer is measured from where that began.
+	}
+	f.marks = f.marks[first:]
 	return limit
 }
 
@@ -140,7 +151,7 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 	lag = max(0, lag-min(report.RoundTrip, longestRoundTrip))
 	least := lightLevel * leaderSpeed
 	p.excused = min(p.excused, lag)
-	stalled := now-p.movedAt > stalledAfter
+	stalled := now-p.movedAt > stalledAfter || report.Observes && p.work == 0
 	crawls := report.Sync > crawlingSync || p.pace < crawlingPace
 	// Only its next report shows whether one that stalls has been away, or has merely had a long step.
 	if crawls || p.stalled && !report.Steady {
@@ -152,18 +163,25 @@ func (p *progress) limit(report Follower, lag time.Duration, leaderSpeed float64
 		return 0
 	}
 	loss := lag - p.excused
+	needs := p.needs
+	if report.Observes {
+		loss += observerLoss
+		needs += observerLoss
+	}
 	if report.Waits {
 		loss -= waitingLoss
 	}
 	if loss > maxLoss || now < p.limitsUntil && loss > targetLoss/2 {
 		p.limitsUntil = now + limitFor
 	}
+	// It is not enough that one which came back behind stays as far behind.
+	if now < p.limitsUntil || report.Observes {
+		p.excused = max(0, p.excused-regainedPerTick)
+	}
 	if now >= p.limitsUntil {
 		return 0
 	}
-	// It is not enough that one which came back behind stays as far behind.
-	p.excused = max(0, p.excused-regainedPerTick)
-	behind := max(Tick, min(loss, max(p.needs, targetLoss)))
+	behind := max(Tick, min(loss, max(needs, targetLoss)))
 	return max(least, p.speed*max(leastOfFollower, float64(targetLoss)/float64(behind)))
 }
 

@@ -17,8 +17,10 @@ type pair struct {
 
 const offeredWork = 1000
 
+func newEmptyPair() *pair { return &pair{followers: followers{each: map[uint64]*progress{}}} }
+
 func newPair() *pair {
-	p := &pair{followers: followers{each: map[uint64]*progress{}}}
+	p := newEmptyPair()
 	p.run(5*time.Second, offeredWork, Follower{})
 	return p
 }
@@ -50,6 +52,24 @@ func TestStartsAreHeldToWhatASlowFollowerDoes(t *testing.T) {
 		p.run(10*time.Second, 2*offeredWork, Follower{})
 		require.Zero(t, p.limit, "the limit has outlasted its cause")
 	}
+}
+
+func TestAnObserverCatchesUpInFourTimesItsLag(t *testing.T) {
+	observer := Follower{Observes: true}
+	for _, copying := range []time.Duration{20 * time.Second, time.Hour} {
+		for _, share := range []float64{0.5, 1, 1.05} {
+			p := newEmptyPair()
+			require.EqualValues(t, 1, p.run(copying, 0, observer), "starts are refused during the copy")
+			p.run(4*copying+10*time.Second, share*offeredWork, observer)
+			require.InDelta(t, min(1, share), p.run(time.Minute, share*offeredWork, observer), 0.05)
+			require.Less(t, p.each[0].lag, 500*time.Millisecond, "at %v of the speed, after a copy of %v", share, copying)
+		}
+	}
+	t.Run("a quick one limits nothing", func(t *testing.T) {
+		p := newEmptyPair()
+		p.run(time.Minute, 0, observer)
+		require.EqualValues(t, 1, p.run(5*time.Minute, 1.5*offeredWork, observer))
+	})
 }
 
 func TestAFollowerThatIsNotLiveOrIsCatchingUpLimitsNothing(t *testing.T) {

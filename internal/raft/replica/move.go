@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/raft/handoff"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/backup"
@@ -67,6 +68,7 @@ func (r *Replica) update(config GroupConfig) {
 		r.mover.coordinator = handoff.Coordinator{}
 		r.mover.asked = handoff.Round{}
 		r.mover.founded = nil
+		r.mover.applied = nil
 	}
 	r.mover.unwanted = false
 	r.Move = config.Move
@@ -111,6 +113,34 @@ type mover struct {
 	nonce uint64
 	// asked is the round of the latest request for a checkpoint.
 	asked handoff.Round
+	// applied has how far each observer last said that it had come.
+	applied map[uint64]uint64
+}
+
+// appendObservers adds those of an undecided move, so that the leader takes on no more than lets them catch up.
+func (m *mover) appendObservers(followers []flow.Follower) []flow.Follower {
+	r := m.replica
+	for _, node := range r.Move.Nodes {
+		if applied, ok := m.applied[node]; ok && r.Move.ID > r.decision.Move {
+			roundTrip, _ := r.host.Mesh.RoundTrip(node)
+			followers = append(followers, flow.Follower{ID: node, Applied: applied, RoundTrip: roundTrip + tick, Observes: true})
+		}
+	}
+	return followers
+}
+
+// noteProgress takes a report, also while the replica does not lead.
+func (m *mover) noteProgress(from uint64, report *wire.MoveProgress) {
+	r := m.replica
+	if handoff.Stage(report.Stage) == handoff.Copying {
+		m.coordinator.OnCopying(r.host.Runtime.Now())
+	}
+	if !slices.Contains(r.Replicas, from) {
+		if m.applied == nil {
+			m.applied = map[uint64]uint64{}
+		}
+		m.applied[from] = report.Applied
+	}
 }
 
 func (m *mover) tick() {
@@ -146,7 +176,10 @@ func (m *mover) reportStage() {
 		m.nonce = r.host.Rand.Uint64()
 	}
 	for _, node := range r.Replicas {
-		m.send(node, &wire.MoveProgress{Stage: wire.MoveProgress_Stage(stage), Nonce: m.nonce, Term: m.asked.Term, Stalls: m.asked.Stalls})
+		m.send(node, &wire.MoveProgress{
+			Stage: wire.MoveProgress_Stage(stage), Nonce: m.nonce, Term: m.asked.Term, Stalls: m.asked.Stalls,
+			Applied: max(r.appliedIndex(), r.applier.lastRun.Load()),
+		})
 	}
 	if stage >= handoff.Current {
 		excused := r.scrub.verified || r.isObserver()
@@ -209,8 +242,8 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	r := m.replica
 	now := r.host.Runtime.Now()
 	round := handoff.Round{Term: message.Term, Stalls: message.Stalls}
-	if message.Move == r.Move.ID && handoff.Stage(message.Stage) == handoff.Copying {
-		m.coordinator.OnCopying(now)
+	if message.Move == r.Move.ID {
+		m.noteProgress(from, message)
 	}
 	switch {
 	case message.Move != r.Move.ID:

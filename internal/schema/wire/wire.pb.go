@@ -2092,8 +2092,10 @@ type MoveProgress struct {
 	// A report carries a number that differs at each start of its node. The answer "unsealed" repeats it.
 	Nonce uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// These name the round of a request for a checkpoint. A report repeats those of the latest request.
-	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	Stalls        uint64 `protobuf:"varint,8,opt,name=stalls,proto3" json:"stalls,omitempty"`
+	Term   uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Stalls uint64 `protobuf:"varint,8,opt,name=stalls,proto3" json:"stalls,omitempty"`
+	// In a report, the last entry that the node has applied.
+	Applied       uint64 `protobuf:"varint,9,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,6 +2182,13 @@ func (x *MoveProgress) GetTerm() uint64 {
 func (x *MoveProgress) GetStalls() uint64 {
 	if x != nil {
 		return x.Stalls
+	}
+	return 0
+}
+
+func (x *MoveProgress) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
 	}
 	return 0
 }
@@ -3541,7 +3550,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06length\x18\b \x01(\x04R\x06length\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb4\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xce\x02\n" +
 	"\fMoveProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\x04R\x04move\x12:\n" +
@@ -3550,7 +3559,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bunsealed\x18\x05 \x01(\bR\bunsealed\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
-	"\x06stalls\x18\b \x01(\x04R\x06stalls\"9\n" +
+	"\x06stalls\x18\b \x01(\x04R\x06stalls\x12\x18\n" +
+	"\aapplied\x18\t \x01(\x04R\aapplied\"9\n" +
 	"\x05Stage\x12\v\n" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +

@@ -1746,6 +1746,11 @@ func (m *MoveProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Applied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Stalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stalls))
 		i--
@@ -3290,6 +3295,9 @@ func (m *MoveProgress) SizeVT() (n int) {
 	}
 	if m.Stalls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stalls))
+	}
+	if m.Applied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8262,6 +8270,25 @@ func (m *MoveProgress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
