@@ -78,7 +78,7 @@ func (e *Engine) sendToAddress(address string, frame []byte) {
 func (e *Engine) startStandby() {
 	e.standby, e.origin = standby.Start(standby.Config{
 		Config: e.restoreConfig(), Runtime: e.Runtime, Catalog: e.catalog, Self: e.Self, Roster: func() []*record.Member { return e.bootstrap.Roster() },
-		Dir: e.FS.PathJoin(e.Dir, "standby"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger}, Rand: e.rand, Send: e.sendToAddress,
+		Dir: e.FS.PathJoin(e.Dir, "standby"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Space: e.space}, Rand: e.rand, Send: e.sendToAddress,
 	})
 }
 

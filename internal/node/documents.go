@@ -69,6 +69,7 @@ func shareDocuments(ctx context.Context, config documents.Config, backend api.Ba
 		e.VoteOnStores(func(_ uint64, answer func(api.StoreCheck_Vote)) { answer(api.StoreCheck_ABSTAINS) })
 		return nil
 	}
+	service.SpoolWithin(e.Space())
 	e.VoteOnStores(func(marker uint64, answer func(api.StoreCheck_Vote)) {
 		go func() {
 			if vote, err := service.Vote(ctx, marker); err == nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
 const (
@@ -52,7 +53,12 @@ type room struct {
 	sync.Mutex
 	total    int64
 	byTenant map[string]int64
+	// disk is nil unless SpoolWithin has been called.
+	disk *folder.Account
 }
+
+// SpoolWithin holds uploads to the account of their disk. Call it before the first.
+func (s *Service) SpoolWithin(disk *folder.Account) { s.spooled.disk = disk }
 
 func (r *room) take(tenant string, size, capacity int64) bool {
 	r.Lock()
@@ -117,6 +123,14 @@ func (s *Spool) fail(err error) error {
 type spoolWriter struct{ *Spool }
 
 func (w spoolWriter) Write(data []byte) (int, error) {
+	if disk := w.service.spooled.disk; disk != nil {
+		claim, err := disk.Claim(int64(len(data)), folder.Spare)
+		if err != nil {
+			w.refusal = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this node's disk has too little free space for the upload")
+			return 0, err
+		}
+		defer claim.Release()
+	}
 	if !w.service.spooled.take(w.tenant, int64(len(data)), filesPerNode*w.service.MaxBytes) {
 		w.refusal = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this tenant has too many uploads under way at this node")
 		return 0, io.ErrShortWrite

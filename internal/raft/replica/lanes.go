@@ -12,7 +12,6 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/leadership"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
 // Lanes.
@@ -79,9 +78,7 @@ func NewHosts(count lane.Count, stripe func(group uint64) lane.Stripe, configs [
 	hs.moveTime = loop.SpareTime{Runtime: runtime, Cores: control.Cores, LeastShare: moveShare}
 	hs.repairTime = loop.SpareTime{Runtime: runtime, Cores: control.Cores, LeastShare: repairShare}
 	hs.paces.bySource = map[uint64]*transferPace{}
-	account := cmp.Or(control.Store.Space, folder.NewAccount(control.Store.FS, control.Dir))
 	for id, config := range configs {
-		config.Store.Space = account
 		hs.lanes = append(hs.lanes, newHost(hs, lane.ID(id), config))
 	}
 	hs.Control().watchFreeSpace()
