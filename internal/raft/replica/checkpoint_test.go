@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -29,6 +30,7 @@ func (r *checkpointRig) Press(pressure float64)   { r.pressure = pressure }
 func newCheckpointRig(t *testing.T) *checkpointRig {
 	r := new(checkpointRig)
 	h := &Host{Config: Config{Runtime: &r.applying, Loop: new(looptest.Manual), Store: store.Options{FS: vfs.NewMem(), Pacer: r}}}
+	h.Store.Space = folder.NewAccount(h.Store.FS, "")
 	h.common = new(common)
 	h.disk.freeSpace = &h.space
 	h.checkpoints = newCheckpointWriters(&r.writer, 1)
