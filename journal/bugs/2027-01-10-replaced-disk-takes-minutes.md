@@ -7,6 +7,8 @@
 **Fix.** The copy for a member has no limit on its speed, and gets half of the sender's cores at least. No constant holds for every size, so
 **the promise has given way**: it is now 60 s for each GiB of the node's stores.
 
+**Result.** With 790 MiB of stores and more load than the nodes could take, the node was ready after 38 s, in one run. The check had measured 58 and 77 s.
+
 **Cost.** A busy sender may refuse starts meanwhile.
 
 **Test.** `TestDeferrableWorkSharesWhatRequestsLeave` covers the least share.
