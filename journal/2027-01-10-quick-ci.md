@@ -52,3 +52,13 @@ As a trial of the margin, 158 of them ran five at a time on four cores of the bu
 
 Ending the first stage before the second would add their times, with half of the cores idle in the second. So the simulation runs under
 `SCHED_IDLE` and goes on beside the tests that only wait for conditions. The targets that judge times start after it.
+
+## A trial of the first stage
+
+It ran at idle priority on the busy machine, without the tools, the lint and the profile, and was stopped after 16 minutes. The whole has yet to be timed on quiet cores.
+
+- The simulation had done 582 of its tests in 7,000 s of CPU time, which is three times the review's estimate for the scripts. With the seeds, that suggests
+  14,000 s, or seven to eight minutes of 32 cores.
+- `compile-race` took 7.5 minutes of CPU time, and `compile-nodes` 10. The latter first waited for the shipped program, which it does not need.
+- The tests of `internal/shard` and `internal/process` had used 425 and 285 s, mostly on one core, and had not ended. They would have held up the second stage,
+  so they and `internal/raft/recovery` now yield to it too. Spreading them over processes is the next thing to try.

@@ -26,10 +26,11 @@ var steps = []step{
 	{target: "earlier"},
 	{target: "lint-console", after: "tools"},
 	{target: "test-sim", after: "compile", yields: true},
+	{target: "test-long", after: "compile", yields: true},
 	{target: "test-unit", after: "compile"},
 	{target: "lint", after: "compile"},
 	{target: "test-bounds", after: "earlier"},
-	{target: "compile-nodes", after: "compile earlier program"},
+	{target: "compile-nodes", after: "compile earlier"},
 
 	// The second has real nodes, which take a starved core for a fault. So no two targets share one.
 	{target: "test-e2e", cores: 16},
@@ -38,10 +39,10 @@ var steps = []step{
 	{target: "test-s3", cores: 4},
 	{target: "test-disk", cores: 4},
 	// These judge times, which even a program that yields makes longer, through the caches and the cores' other threads.
-	{target: "test-timed", cores: 8, after: "test-sim"},
-	{target: "test-promises", cores: 8, after: "test-sim"},
-	{target: "test-cluster", cores: 8, after: "test-sim"},
-	{target: "test-open", cores: 8, after: "test-sim"},
+	{target: "test-timed", cores: 8, after: "test-sim test-long"},
+	{target: "test-promises", cores: 8, after: "test-sim test-long"},
+	{target: "test-cluster", cores: 8, after: "test-sim test-long"},
+	{target: "test-open", cores: 8, after: "test-sim test-long"},
 }
 
 const logFolder = "bin/logs"

@@ -13,7 +13,7 @@ type step struct {
 	after string
 	// cores is how many it gets to itself, or all if there are fewer. With zero, it shares all.
 	cores int
-	// yields says that it only takes the time of idle cores, so it need not end before others get cores to themselves.
+	// yields says that it runs at a low priority, so it need not end before others get cores to themselves.
 	yields bool
 }
 

@@ -12,6 +12,10 @@ func TestMain(m *testing.M) {
 		Longest: []string{
 			"TestALargeClusterCostsANodeNoMoreThanASmallOne", "TestALoadedNodeSendsNoMoreInALargeCluster",
 			"TestRareEventsCostANodeABoundedAmount", "TestOnASoundNetworkTheWaitForTheTimeHidesBehindTheCommit",
+			"TestABackupIsConsistentWhileEnvelopesCrossRelaysAndLanes", "TestAMoveMayCopyForOverAnHour",
+			"TestWhatSilencesABusyLeaderOnlyBrieflyCausesNoElection", "TestAFreeJobAndAWaitingWorkerMeetWithinABound",
+			"TestNearlyFullLinksBearAFewLostFrames", "TestFollowersReplaceADelayedLeaderInTime",
+			"TestReadersOfTheFeedKeepTheirRateBesideADeadCell",
 		},
 		Parts: []spread.Parts{
 			{Test: "TestSeedsWithMoves", Count: 64},
