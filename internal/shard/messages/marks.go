@@ -45,9 +45,6 @@ func takenInputKey(instance, mark uint64) rows.Key {
 
 // takenInput returns how a wait's instance has taken the input with some mark, or nil.
 func (mw *Waits) takenInput(w *messageWait, mark uint64) *record.TakenInput {
-	if mark == 0 { // That row is UnmarkedUntil's.
-		return nil
-	}
 	if taken := rows.Load[record.TakenInput](mw.Rows, takenInputKey(w.inst.Key, mark)); taken != nil {
 		return taken
 	}

@@ -25,7 +25,7 @@ func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 		narrowed, _ := mw.takenWith(taken, w, w.Element(), a, r)
 		mw.Rows.Put(takenInputKey(w.inst.Key, a.Input), mw.Encode(narrowed))
 	} else if len(a.Receivers) > 0 {
-		mw.Rows.Put(takenInputKey(w.inst.Key, 0), rows.Key{}.Number(uint64(mw.Meta.Now)))
+		mw.Rows.Put(rows.Aux(w.inst.Key, rows.AuxUnmarkedUntil), rows.NumberValue(uint64(mw.Meta.Now)))
 	}
 	if a.Record != 0 && r != nil && (w.Element().Intake == nil || w.Element().Intake.ID != "") {
 		mw.Rows.Put(takenInputKey(w.inst.Key, api.MarkOfConnector(a.Record, r.Connector)), mw.Encode(&record.TakenInput{Definition: w.inst.DefinitionKey}))
@@ -33,9 +33,9 @@ func (mw *Waits) noteInput(w *messageWait, a api.Audience, r *api.Receiver) {
 }
 
 // UnmarkedUntil returns the time after which an instance has taken no connector's input without a mark, or zero. The connect of
-// cluster version 3 sends those for as long as it runs, so the row of the mark zero has the time of the last.
+// cluster version 3 sends those for as long as it runs.
 func (mw *Waits) UnmarkedUntil(instance uint64) int64 {
-	if row := mw.Rows.Get(takenInputKey(instance, 0)); row != nil {
+	if row := mw.Rows.Get(rows.Aux(instance, rows.AuxUnmarkedUntil)); row != nil {
 		return max(mw.Meta.UnmarkedUntil, int64(rows.Number(row)))
 	}
 	return mw.Meta.UnmarkedUntil
