@@ -63,9 +63,7 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	if f.endedAgo < 0 {
 		return nil, fmt.Errorf("--ended-ago is %s: give a duration that is not negative", f.endedAgo)
 	}
-	if f.given("ended-ago") {
-		filter["endDate"] = map[string]any{"$lte": time.Now().Add(-f.endedAgo)}
-	}
+	f.setLatestEnd(filter, time.Now())
 	var variables []any
 	for _, pair := range f.variables {
 		name, value, ok := strings.Cut(pair, "=")
@@ -105,4 +103,11 @@ func quote(text string) string {
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(text) // Any string can be encoded.
 	return strings.TrimSpace(quoted.String())
+}
+
+// setLatestEnd turns --ended-ago into a date.
+func (f *instanceFilter) setLatestEnd(filter map[string]any, now time.Time) {
+	if f.given("ended-ago") {
+		filter["endDate"] = map[string]any{"$lte": now.Add(-f.endedAgo)}
+	}
 }

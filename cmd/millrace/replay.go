@@ -129,7 +129,7 @@ func (f *replayFlags) run(ctx context.Context, r *remote, progress io.Writer) (_
 		return f.runOnBackup(ctx, c, filter, r.tenant)
 	}
 	c.Now = began
-	f.addSince(filter, c.Now)
+	f.setDates(filter, c.Now)
 	r.web.Transport = r.login.Transport(&http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: c.Parallel + 1, DisableCompression: true})
 	call := func(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
 		err = r.do(ctx, remoteCall{method, path, "application/json", body}, &answer)
@@ -138,7 +138,9 @@ func (f *replayFlags) run(ctx context.Context, r *remote, progress io.Writer) (_
 	return replay.Run(ctx, &replay.Cluster{Call: call, Filter: filter}, c)
 }
 
-func (f *replayFlags) addSince(filter map[string]any, now time.Time) {
+// setDates measures all of the filter's ages from one present.
+func (f *replayFlags) setDates(filter map[string]any, now time.Time) {
+	f.filter.setLatestEnd(filter, now)
 	if f.since != 0 {
 		filter["startDate"] = map[string]any{"$gte": now.Add(-f.since)}
 	}
@@ -158,7 +160,7 @@ func (f *replayFlags) runOnBackup(ctx context.Context, c replay.Config, filter m
 		return nil, b.Ambiguity
 	}
 	c.Now = time.UnixMilli(b.Began)
-	f.addSince(filter, c.Now)
+	f.setDates(filter, c.Now)
 	if tenant != "" {
 		filter["tenantId"] = tenant
 	}

@@ -13,6 +13,15 @@ import (
 // NewJudge is for Shard.JudgeWith. A judge reads only the instance, and not the index, and its
 // costs are estimates. So it gives the same answer on every replica.
 func (v *View) NewJudge(kind api.Search_Kind, conditions []*api.Condition) shard.Judge {
+	return v.newJudge(kind, conditions, true)
+}
+
+// NewJudgeWithoutSearch is for instances that no search has chosen, so it reads each one's journal for a filter's signal.
+func (v *View) NewJudgeWithoutSearch(conditions []*api.Condition) shard.Judge {
+	return v.newJudge(api.Search_INSTANCES, conditions, false)
+}
+
+func (v *View) newJudge(kind api.Search_Kind, conditions []*api.Condition, followsSearch bool) shard.Judge {
 	s := &Search{view: v, req: &api.Search{Kind: kind, Conditions: conditions}}
 	s.prepareFilter()
 	s.prepareNarrowing()
@@ -26,7 +35,7 @@ func (v *View) NewJudge(kind api.Search_Kind, conditions []*api.Condition) shard
 			matches = true
 		}
 		// A search has found any other instance, but not one that is erased with its parent.
-		if matches && s.narrowing.signal != nil && kept.State.Ended() {
+		if matches && s.narrowing.signal != nil && (!followsSearch || kept.State.Ended()) {
 			matches = s.hasSignalIn(kept, 0, kept.Version)
 		}
 		var incidents []uint64

@@ -93,7 +93,7 @@ func (p *part) load(ctx context.Context, b *backup.Backup, dir string, config sh
 	if err != nil {
 		return err
 	}
-	p.judge = view.Open(p.shard, p.rows).NewJudge(api.Search_INSTANCES, conditions)
+	p.judge = view.Open(p.shard, p.rows).NewJudgeWithoutSearch(conditions)
 	return nil
 }
 

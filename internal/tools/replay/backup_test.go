@@ -53,6 +53,7 @@ func TestABackupOfTheLastReleaseIsReplayedAndStaysAsItIs(t *testing.T) {
 	}
 	require.Equal(t, "2 same; 2 UNDECIDED at new/: an operator migrated it, which replay cannot repeat", outline(run(map[string]any{"processDefinitionId": "new"})))
 	require.Zero(t, run(map[string]any{"tenantId": "nobody"}).Replayed)
+	require.Zero(t, run(map[string]any{"signalKey": "7"}).Replayed, "no signal has that key")
 	require.Equal(t, before, contents())
 
 	_, err = Conditions(t.Context(), map[string]any{"colour": "red"})
