@@ -73,4 +73,4 @@ None of these has been measured again since.
 - A signal, or a message with a correlation key, is not refused for the starts that it causes.
 - Work takes no time in the simulation, so it runs the scheduler but hardly fills its window.
 - On [twelve machines](runs/performance.md#storms-and-fan-outs), a storm, a fan-out and a loss of power now keep the 5 s, but job results take up to 1.8 s at p99. Nothing has been measured on 24 cores.
-- All deliveries of signals are one flow, and their admission does not know its share. Beside a flood of costly starts they [miss their 5 s](../docs/known-issues.md).
+- All deliveries of signals are one flow, and their admission does not know its share. Beside a flood of costly starts they [miss their 5 s](../README.md#known-issues).

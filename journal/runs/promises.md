@@ -10,7 +10,7 @@ There have been seven checks. This part of the page is about the seventh, and th
 
 "Now" means `8c40d22`. In [75 runs](#every-run), on 3 to 26 nodes, the checker recorded 764,992 writes. Another 24 runs were of `0bc56e4`, for comparison. Three runs of each build are void.
 Of the 113 promises, **84 held and 29 are broken.**
-The runs showed 17 of the broken ones. The other 12 did not fail here, or could not be tried, but the README's [known issues](../../docs/known-issues.md) or limits break each.
+The runs showed 17 of the broken ones. The other 12 did not fail here, or could not be tried, but the README's [known issues](../../README.md#known-issues) or limits break each.
 A later review found [lost-call-arrives-late](../bugs/2027-01-02-lost-call-arrives-late.md), which breaks D1 again. The counts and verdicts here do not include that.
 Since the sixth check, D1 has come to hold, and C-J.3 has been seen to fail, on both builds. **D35's verdict rests on `0bc56e4`,** because the formats have changed since, and no second build had the new ones.
 A verdict's cases are summed over its rules and the runs of `promise-check/` on `8c40d22` that were not void, so one write may count several times. The run of M7 breaks nearly every rule at once, and counts only against its own row.
@@ -438,7 +438,7 @@ The rules `unavailable-while-live`, `unavailable-while-all-live`, `refused-after
 The last build of that check was `e2fa674`. The check began on `2fa2bd1`, and the main runs were repeated on the last build with new seeds. [Its table of runs](#the-runs-of-the-fifth-check) names the commit of each, and a verdict that cites only runs before 348 rests on `2fa2bd1` alone.
 In 124 runs, on 3 to 24 nodes, the checker recorded 1,179,521 writes. The last build had 44 of those runs, with 501,853 writes.
 Of the 113 promises, **83 held, 29 are broken, and 1 was not checked.**
-The runs showed 15 of the broken ones. The other 14 did not fail on the last build, or could not be tried, but the README's [known issues](../../docs/known-issues.md) or limits break each.
+The runs showed 15 of the broken ones. The other 14 did not fail on the last build, or could not be tried, but the README's [known issues](../../README.md#known-issues) or limits break each.
 Since the fourth check, D7 has come to hold, M21 breaks D1, and a new known issue breaks D28. B14 now counts as broken, by the README's own measurement. D35 was not checked.
 A verdict's cases are summed over its rules and the runs that were not void, so one write may count several times. The run of M7 breaks nearly every rule at once, and counts only against its own row.
 Apart from M7, M17 and M18, no run lost or doubled an acknowledged write, but three stopped on M4 before their journals could be judged. The runs of `recover-catalog` accept a loss, and carry no load.
@@ -648,7 +648,7 @@ The rules `unavailable-while-live`, `unavailable-while-all-live`, `refused-after
 The last build of that check was `84fd7f0`. The engine changed during the check, so many runs were on `f3e1d67` or `e762ae7`, and the main ones were repeated on the last build with new seeds. [Its table of runs](#the-runs-of-the-fourth-check) names the commit of each.
 In 132 runs, on 3 to 24 nodes, the checker recorded 1,180,285 writes through 677 episodes of faults. The last build had 31 of those runs, with 344,345 writes, and was the target of one upgrade.
 Of the 111 promises that every check has had, **84 held, 26 are broken, and 1 was not checked.** Of the two new rows, D38 is broken and D39 held.
-The runs showed 13 of those 26. The other 13 did not fail in these runs, but one of the README's [known issues](../../docs/known-issues.md) breaks each.
+The runs showed 13 of those 26. The other 13 did not fail in these runs, but one of the README's [known issues](../../README.md#known-issues) breaks each.
 A verdict's cases are summed over its rules and the runs that were not void, so one write may count several times. The two runs of M7 break nearly every rule at once, and count only against their own row.
 No other run lost or doubled an acknowledged write, but three stopped before their journals could be judged.
 
@@ -865,7 +865,7 @@ The rules `unavailable-while-live`, `unavailable-while-all-live`, `refused-after
 
 That check covered the commits from `b7dbeb9` to `8fdeb62`. Fixes were landing during the check, so [its table of runs](#the-runs-of-the-third-check) names the commit of each. The verdicts cover nothing later.
 In 73 runs, on 3 to 24 nodes, the checker recorded 585,173 writes through 222 episodes of faults. Of the 111 promises, 85 held, 24 were broken, and 2 were not checked.
-The runs showed 14 of the broken ones. The other 10 held in these runs, but one of the README's [known issues](../../docs/known-issues.md) broke each.
+The runs showed 14 of the broken ones. The other 10 held in these runs, but one of the README's [known issues](../../README.md#known-issues) broke each.
 A verdict's cases are summed over its rules and the runs that were not void, so one write may count several times. The run of M7 breaks nearly every rule at once, and counts only against its own row.
 
 ### What the third check found

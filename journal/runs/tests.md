@@ -140,7 +140,7 @@ All three schedules still held on `5c48dae`, in which an independent check found
 
 ### Known failures
 
-Each of the README's [known issues](../../docs/known-issues.md) has a test that states the promised behaviour inside `knownissue.Expect`. Such a test is skipped while the bug shows, and fails once
+Each of the README's [known issues](../../README.md#known-issues) has a test that states the promised behaviour inside `knownissue.Expect`. Such a test is skipped while the bug shows, and fails once
 it no longer does, so that it is then made an ordinary test. `git grep knownissue.Expect` lists them, and `go test -v` prints each expected failure.
 
 The rules of `verify` and the simulation excuse [three of those issues](../../internal/tools/verify/README.md#slow-links-and-known-issues) by name, and a report says when they have. `TestSeedsWithFences` allows for a fourth, `fence-blocks-majority`.

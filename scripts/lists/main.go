@@ -16,7 +16,7 @@ import (
 	"strings"
 )
 
-var documents = []string{"README.md", "CHANGELOG.md", "docs/known-issues.md"}
+var documents = []string{"README.md", "CHANGELOG.md"}
 
 var (
 	// A document has each group's items between two comments, the first of which names their folder and group.

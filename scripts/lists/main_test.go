@@ -22,9 +22,8 @@ func TestTheDocumentsAreThoseOfTheEntries(t *testing.T) {
 
 func repositoryWith(entries map[string]string) fs.FS {
 	files := fstest.MapFS{
-		"README.md":            {},
-		"docs/known-issues.md": {},
-		"CHANGELOG.md":         {Data: []byte("Top\n<!-- entries/changes: API -->\n- Stale.\n<!-- end -->\nBottom\n")},
+		"README.md":    {},
+		"CHANGELOG.md": {Data: []byte("Top\n<!-- entries/changes: API -->\n- Stale.\n<!-- end -->\nBottom\n")},
 	}
 	for name, text := range entries {
 		files["entries/changes/"+name] = &fstest.MapFile{Data: []byte(text)}

@@ -1,5 +1,5 @@
 // Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
-// The README or docs/known-issues.md describes each such bug under the same name.
+// The README describes each such bug under the same name.
 package knownissue
 
 import (

@@ -10,18 +10,16 @@ import (
 
 var (
 	expectedFailure = regexp.MustCompile(`(?:knownissue\.(?:Expect|Limit)\(t, |\{openBug: )"([^"]+)"`)
-	listedIssue     = regexp.MustCompile(`(?m)^- .* \(\[([a-z0-9-]+)\]\((?:\.\./)?journal/[^)]*\)\)$`)
+	listedIssue     = regexp.MustCompile(`(?m)^- .* \(\[([a-z0-9-]+)\]\(journal/[^)]*\)\)$`)
 )
 
-func TestTheDocumentsListExactlyTheIssuesThatHaveAnExpectedFailure(t *testing.T) {
+func TestTheReadmeListsExactlyTheIssuesThatHaveAnExpectedFailure(t *testing.T) {
 	listed := map[string]bool{}
-	for _, document := range []string{"README.md", "docs/known-issues.md"} {
-		text, err := os.ReadFile("../../../" + document)
-		require.NoError(t, err)
-		for _, match := range listedIssue.FindAllStringSubmatch(string(text), -1) {
-			require.False(t, listed[match[1]], "%s is listed twice", match[1])
-			listed[match[1]] = true
-		}
+	readme, err := os.ReadFile("../../../README.md")
+	require.NoError(t, err)
+	for _, match := range listedIssue.FindAllStringSubmatch(string(readme), -1) {
+		require.False(t, listed[match[1]], "%s is listed twice", match[1])
+		listed[match[1]] = true
 	}
 	tested := map[string]bool{}
 	eachSource(t, func(_ string, source []byte) {

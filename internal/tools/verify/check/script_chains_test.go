@@ -189,9 +189,7 @@ func TestAReportNamesTheKnownIssuesThatItHasMet(t *testing.T) {
 func TestEachKnownIssueIsListed(t *testing.T) {
 	readme, err := os.ReadFile("../../../../README.md")
 	require.NoError(t, err)
-	page, err := os.ReadFile("../../../../docs/known-issues.md")
-	require.NoError(t, err)
 	for _, issue := range knownIssues {
-		require.True(t, strings.Contains(string(readme)+string(page), " (["+issue+"]("), issue)
+		require.True(t, strings.Contains(string(readme), " (["+issue+"]("), issue)
 	}
 }

@@ -22,7 +22,7 @@ import (
 // the record is held to every rule as usual.
 //
 // No episode has two older disks that both come with a reboot. The contract names that as the one
-// case in which a shard forgets, and docs/known-issues.md lists it as two-older-copies.
+// case in which a shard forgets, and the README lists it as two-older-copies.
 
 var badDisks = []record.Kind{record.Wipe, record.Rollback, record.Tear, record.Corrupt}
 
