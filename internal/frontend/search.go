@@ -72,8 +72,12 @@ func (f *Frontend) searchShards(op *api.Search, slots keys.Range, byShares bool,
 	all := page.all
 	var g *gathering
 	g = &gathering{
-		coverage: all.Coverage, limitFor: limitFor, absorb: page.absorb,
+		coverage: all.Coverage, limitFor: limitFor,
+		absorb: func(response *api.Response, filled bool) *api.Coverage {
+			return f.absorbIfRoom(g, page, response, filled)
+		},
 		done: func() {
+			f.dropPage(page)
 			if g.refusal != nil {
 				done(g.refusal)
 				return
@@ -105,6 +109,35 @@ type mergedPage struct {
 	all *api.Found
 	// endsAtShare says that it ends where a part does that had as many items as were asked of it.
 	endsAtShare bool
+	// weight is its part of Frontend.gatheredPages.
+	weight int64
+}
+
+// smallPage is the size up to which a page is always kept, so that large ones cannot have all searches refused.
+const smallPage = 64 << 10
+
+// absorbIfRoom refuses a search unless the node has room for its page to wait for further shards. No client's account
+// pays for the page yet, and a shard that is down makes all searches wait.
+func (f *Frontend) absorbIfRoom(g *gathering, p *mergedPage, response *api.Response, filled bool) *api.Coverage {
+	if g.refusal != nil {
+		return response.GetFound().Coverage
+	}
+	covered := p.absorb(response, filled)
+	f.dropPage(p)
+	switch size := int64(p.all.SizeVT()); {
+	case size <= smallPage || f.GatheredPages == 0:
+	case f.gatheredPages.admit(size, int64(f.GatheredPages)):
+		p.weight = size
+	default:
+		g.refusal = tooManyRequests(false)
+		p.all.Items = nil
+	}
+	return covered
+}
+
+func (f *Frontend) dropPage(p *mergedPage) {
+	f.gatheredPages.release(p.weight)
+	p.weight = 0
 }
 
 func newMergedPage(op *api.Search) *mergedPage {

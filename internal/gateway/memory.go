@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -18,17 +17,25 @@ func NoMemory() *api.Response {
 
 // OneDeploymentAtATime returns a backend that lets engine parse only one deployment at a time. The
 // engine parses on the caller's goroutine, and that takes many times the files' size in memory.
-func OneDeploymentAtATime(engine api.Backend) api.Backend { return &deploymentQueue{engine: engine} }
+// One whose caller leaves while it waits is dropped, since no account pays for it any more.
+func OneDeploymentAtATime(engine api.Backend) api.Backend {
+	return &deploymentQueue{engine: engine, parsing: make(chan struct{}, 1)}
+}
 
 type deploymentQueue struct {
 	engine  api.Backend
-	parsing sync.Mutex
+	parsing chan struct{}
 }
 
 func (q *deploymentQueue) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	if req.GetDeploy() != nil {
-		q.parsing.Lock()
-		defer q.parsing.Unlock()
+		select {
+		case q.parsing <- struct{}{}:
+			defer func() { <-q.parsing }()
+		case <-ctx.Done():
+			done(api.RefuseForNow(api.Code_UNAVAILABLE, "the call ended while this node was parsing other deployments"))
+			return
+		}
 	}
 	q.engine.Submit(ctx, req, done)
 }

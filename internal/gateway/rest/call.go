@@ -36,6 +36,7 @@ type call struct {
 	problem   *Problem
 	// arrangement is nil unless the call is a search that this gateway has to sort or to skip in.
 	arrangement *arrangement
+	paging      paging
 	// isSorted says that the call is a search that has asked for an order.
 	isSorted bool
 	// response is kept here until the server comes back to a prompt call.
@@ -200,6 +201,9 @@ func expected(t reflect.Type) string {
 	return "a JSON " + jsonKinds[t.Kind()]
 }
 
+// valuesPerPart is what a file of a deployment takes beside its bytes, although it may have none.
+const valuesPerPart = 3
+
 // resources reads the files and the tenant of a multipart deployment.
 func (c *call) resources() (resources []*api.Resource, tenant string) {
 	body, err := io.ReadAll(c.body(maxMultipartBody))
@@ -227,6 +231,7 @@ func (c *call) resources() (resources []*api.Resource, tenant string) {
 		switch {
 		case err != nil:
 			c.unreadable(err)
+		case !c.admitValues(valuesPerPart):
 		case part.FormName() == "resources":
 			resources = append(resources, &api.Resource{Name: part.FileName(), Content: content})
 		case part.FormName() != "tenantId":

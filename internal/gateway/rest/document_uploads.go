@@ -43,8 +43,10 @@ type metadataRequest struct {
 const (
 	// metadataHeader is how Camunda's clients before 8.8 describe each file of a batch.
 	metadataHeader = "X-Document-Metadata"
-	// maxMetadata bounds all that is said about the files of a request, and so does maxFormOverhead with the parts' headers.
+	// maxMetadata bounds the parts that describe the files of a request, and maxFormOverhead all that is no file's content.
 	maxMetadata, maxFormOverhead = 512 << 10, 1 << 20
+	// readAhead is how much of a file mime/multipart may read together with its headers.
+	readAhead = 4 << 10
 )
 
 func uploadDocument(c *call) {
@@ -109,7 +111,10 @@ func uploadDocuments(c *call) {
 
 // readUploads reads the whole body before anything is stored. It returns at least one upload unless the call has a problem.
 func (c *call) readUploads(spool *documents.Spool, filesName, metadataName string, limit int64) (uploads []documents.Upload) {
-	c.r.Body = &patientBody{ReadCloser: http.MaxBytesReader(c.w, c.r.Body, limit+maxFormOverhead), w: c.w}
+	form := &formBody{room: maxFormOverhead, admittedBody: admittedBody{
+		&patientBody{ReadCloser: http.MaxBytesReader(c.w, c.r.Body, limit+maxFormOverhead), w: c.w}, memory.AccountOf(c.r.Context()),
+	}}
+	c.r.Body = form
 	parts, err := c.r.MultipartReader()
 	if err != nil {
 		c.problem = problem(http.StatusUnsupportedMediaType, "INVALID_ARGUMENT", "send multipart/form-data, as in curl -F %s=@invoice.pdf", filesName)
@@ -124,10 +129,13 @@ func (c *call) readUploads(spool *documents.Spool, filesName, metadataName strin
 		switch {
 		case err != nil:
 		case part.FormName() == filesName:
+			form.inFile = true
 			uploads, err = c.addUpload(uploads, spool, part)
+			form.inFile = false
+			form.room += readAhead
 		case part.FormName() == metadataName:
 			var text []byte
-			text, err = io.ReadAll(admittedBody{http.MaxBytesReader(c.w, part, room), memory.AccountOf(c.r.Context())})
+			text, err = io.ReadAll(http.MaxBytesReader(c.w, part, room))
 			room -= int64(len(text))
 			if err == nil {
 				described = append(described, c.metadata(text)...)
@@ -135,8 +143,9 @@ func (c *call) readUploads(spool *documents.Spool, filesName, metadataName strin
 		default:
 			c.invalid("there is a part named %.40q: the parts are %s and %s", part.FormName(), filesName, metadataName)
 		}
+		err = cmp.Or(form.refusal, err)
 		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-			c.fail(api.Code_TOO_LARGE, "the request may have %d bytes of files, and %d of metadata", limit, maxMetadata)
+			c.fail(api.Code_TOO_LARGE, "the request may have %d bytes of files, %d of metadata, and %d of metadata and its parts' headers together", limit, maxMetadata, maxFormOverhead)
 		} else if err != nil {
 			c.unreadable(err)
 		}
@@ -171,6 +180,9 @@ func (c *call) addUpload(uploads []documents.Upload, spool *documents.Spool, par
 // metadata takes a list or one object, since clients send a list either as one part or as a part for each item.
 func (c *call) metadata(text []byte) []metadataRequest {
 	text = asUTF8(text)
+	if !c.admitValues(countValues(text)) {
+		return nil
+	}
 	items := []json.RawMessage{bytes.TrimSpace(text)}
 	if bytes.HasPrefix(items[0], []byte("[")) {
 		items = nil
@@ -216,6 +228,33 @@ func (c *call) describe(d *api.Document, m metadataRequest) {
 	} else if len(properties) > 0 {
 		d.CustomProperties, _ = json.Marshal(properties) // They have just been decoded.
 	}
+}
+
+// A formBody bounds and admits the bytes of an upload that stay in memory, which are all but the files' content.
+type formBody struct {
+	admittedBody
+	inFile bool
+	room   int
+	// refusal ends the body. mime/multipart may report it as a malformed header.
+	refusal error
+}
+
+func (b *formBody) Read(p []byte) (n int, err error) {
+	switch {
+	case b.refusal != nil:
+		return 0, b.refusal
+	case b.inFile:
+		return b.ReadCloser.Read(p)
+	}
+	n, err = b.admittedBody.Read(p)
+	b.room -= n
+	if b.room < 0 {
+		err = &http.MaxBytesError{Limit: maxFormOverhead}
+	}
+	if err != io.EOF {
+		b.refusal = err
+	}
+	return n, err
 }
 
 // A patientBody gives a client the server's timeout anew for each MiB that it has sent.

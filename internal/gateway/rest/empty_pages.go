@@ -63,6 +63,7 @@ func (c *call) answer(req *api.Request) *api.Response {
 	} else {
 		resp = c.readOn(op)
 	}
+	c.endPaging(resp)
 	if missing := resp.GetFound().GetCoverage().GetMissingShards(); len(missing) > 0 && c.isSorted && c.takesEmptyForNone() {
 		return api.Failure(api.Code_UNAVAILABLE, "the shards %v did not answer, or are rebuilding their views, and may have items that come first in this order: "+
 			"try again, or send allowPartial=true", missing)
@@ -94,7 +95,7 @@ func (c *call) readOn(first *api.Search) *api.Response {
 	op := first
 	var resp *api.Response
 	for {
-		next := c.submit(&api.Request{Op: &api.Request_Search{Search: op}})
+		next := c.readPage(op, resp.SizeVT())
 		page := next.GetFound()
 		if page == nil {
 			return next

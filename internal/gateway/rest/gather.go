@@ -31,7 +31,7 @@ func (c *call) gatherAtOnePosition(op *api.Search, enough int) (first *api.Respo
 	op.Limit = uint32(min(enough, gateway.MaxItems))
 	size := 0
 	for range maxGatheredPages {
-		resp := c.submit(&api.Request{Op: &api.Request_Search{Search: op}})
+		resp := c.readPage(op, size)
 		page := resp.GetFound()
 		if page == nil {
 			return resp

@@ -53,7 +53,7 @@ func (c *call) sortedBefore(request *api.Search, limit int, deadline time.Time) 
 		first := max(0, len(earlier)-limit)
 		op.Limit = uint32(limit)
 		op.PassedOver = slices.Sorted(slices.Values(earlier[first:]))
-		resp := c.readBest(op, deadline)
+		resp := c.readBest(op, 0, deadline)
 		page := resp.GetFound()
 		switch {
 		case page == nil || len(page.Coverage.GetMissingShards()) > 0:
@@ -89,7 +89,7 @@ func (c *call) placedBefore(request *api.Search, limit int, deadline time.Time) 
 	op.Limit = uint32(max(limit+1, 100))
 	var full bool
 	for {
-		resp := c.submit(&api.Request{Op: &api.Request_Search{Search: proto.CloneOf(op)}})
+		resp := c.readPage(proto.CloneOf(op), first.SizeVT())
 		page := resp.GetFound()
 		if page == nil || len(page.Coverage.GetMissingShards()) > 0 {
 			return resp
@@ -131,7 +131,7 @@ func lastPageOf(items []*api.Item, limit int) (page []*api.Item, full bool) {
 	for at, item := range slices.Backward(items) {
 		size += item.SizeVT()
 		if len(items)-at == limit || size >= search.PageBytes {
-			return items[at:], true
+			return slices.Delete(items, 0, at), true
 		}
 	}
 	return items, false

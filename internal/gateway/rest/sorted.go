@@ -116,10 +116,10 @@ func (c *call) answerAtOffset(op *api.Search, limit int) *api.Response {
 	if all := resp.GetFound(); all != nil {
 		// A shard that was missing at first has come late.
 		slices.SortFunc(all.Items, func(x, y *api.Item) int { return search.Compare(op, x.Place, y.Place) })
-		all.Items = all.Items[min(skip, len(all.Items)):]
+		all.Items = slices.Delete(all.Items, 0, min(skip, len(all.Items)))
 		if len(all.Items) > limit {
 			all.Next = search.CursorAt(op, all.Items[limit].Place, all.Next)
-			all.Items = all.Items[:limit]
+			all.Items = slices.Delete(all.Items, limit, len(all.Items))
 		}
 	}
 	return resp

@@ -18,7 +18,7 @@ func (c *call) answerSortedOrByEnd(op *api.Search, limit int) *api.Response {
 	byEnd.From = nil
 	probe := proto.CloneOf(byEnd)
 	probe.Limit = 1
-	if c.submit(&api.Request{Op: &api.Request_Search{Search: probe}}).GetFound().GetTotal() <= maxGatheredItems {
+	if c.readPage(probe, 0).GetFound().GetTotal() <= maxGatheredItems {
 		if resp := c.answerSorted(op, limit); resp.Code != api.Code_TOO_LARGE {
 			return resp
 		}
@@ -44,7 +44,7 @@ func (c *call) answerPassingOver(op *api.Search, limit int) *api.Response {
 		if reads >= maxGatheredPages {
 			op.Limit = uint32(limit)
 		}
-		resp := c.submit(&api.Request{Op: &api.Request_Search{Search: op}})
+		resp := c.readPage(op, 0)
 		page := resp.GetFound()
 		if page == nil {
 			return resp

@@ -30,7 +30,7 @@ func (c *call) sortedPageAtOnePosition(op *api.Search, returned []uint64, limit 
 	for skip := c.arrangement.skip; ; {
 		op.Limit = uint32(min(skip+limit, gateway.MaxItems))
 		op.PassedOver = slices.Sorted(slices.Values(returned))
-		resp := c.readBest(op, deadline)
+		resp := c.readBest(op, first.SizeVT(), deadline)
 		page := resp.GetFound()
 		if page == nil {
 			return resp, nil
@@ -59,10 +59,10 @@ func (c *call) sortedPageAtOnePosition(op *api.Search, returned []uint64, limit 
 }
 
 // readBest reads on until the shards have looked at all that can be among the first matches. It adds their positions to op.AsOf.
-// It returns nil if they make no progress.
-func (c *call) readBest(op *api.Search, deadline time.Time) (first *api.Response) {
+// It returns nil if they make no progress. The call keeps so many bytes besides.
+func (c *call) readBest(op *api.Search, kept int, deadline time.Time) (first *api.Response) {
 	for op.From = nil; ; {
-		resp := c.submit(&api.Request{Op: &api.Request_Search{Search: proto.CloneOf(op)}})
+		resp := c.readPage(proto.CloneOf(op), kept+first.SizeVT())
 		part := resp.GetFound()
 		if part == nil {
 			return resp

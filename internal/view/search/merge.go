@@ -63,7 +63,7 @@ func MergeFound(s *api.Search, all, part *api.Found) {
 	for at, item := range all.Items {
 		beyond := all.Next != nil && Compare(s, item.Place, all.Next) >= 0
 		if beyond || at == int(s.Limit) || size >= PageBytes {
-			all.Items = all.Items[:at]
+			all.Items = slices.Delete(all.Items, at, len(all.Items)) // The rest must not stay in memory.
 			if !beyond {
 				all.Next = item.Place
 			}

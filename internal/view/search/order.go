@@ -91,7 +91,7 @@ func mergeSorted(s *api.Search, all, part *api.Found) {
 	size := 0
 	for at, item := range all.Items {
 		if at == int(s.Limit) || size >= PageBytes || at > 0 && slices.Contains(ends, all.Items[at-1]) {
-			all.Items = all.Items[:at]
+			all.Items = slices.Delete(all.Items, at, len(all.Items)) // The rest must not stay in memory.
 			all.HasMore = true
 			return
 		}
