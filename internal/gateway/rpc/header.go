@@ -139,7 +139,7 @@ func (r *reader) open(h *header) {
 	c.Context, c.cancel = context.WithCancelCause(r.base)
 	httpStatus, refusal := h.check()
 	if refusal == nil {
-		refusal = r.admit(c, h)
+		refusal = Contain(r.base, func() error { return r.admit(c, h) })
 	}
 	r.lock()
 	defer r.mu.Unlock()

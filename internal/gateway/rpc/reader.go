@@ -57,7 +57,7 @@ type reader struct {
 
 func newReader(c *conn, link net.Conn) *reader {
 	r := &reader{conn: c, in: bufio.NewReaderSize(link, unauthenticatedBufferBytes), paysForHeaders: c.asUnauthenticated}
-	base := api.WithPresenceCheck(context.Background(), c.checkPresence)
+	base := api.WithPresenceCheck(context.WithValue(context.Background(), connKey{}, c), c.checkPresence)
 	r.base = memory.WithAccount(context.WithValue(base, waitBudgetKey{}, new(waitBudget)), c.account)
 	r.frames = http2.NewFramer(nil, r)
 	r.frames.SetMaxReadFrameSize(maxFrameBytes)

@@ -14,7 +14,9 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"maps"
 	"net"
 	"slices"
@@ -43,6 +45,8 @@ type Config struct {
 	Greeting, Timeout, Idle time.Duration
 	// Linger returns how long a connection with many calls under way waits between two writes.
 	Linger func() time.Duration
+	// Logger is told of panics. Nil stands for the default one.
+	Logger *slog.Logger
 }
 
 // A Retirable is a connection that can be closed to save memory.
@@ -83,6 +87,7 @@ func NewServer(config Config) *Server {
 		config.Timeout = never
 		config.Idle = never
 	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &Server{config: config, methods: map[string]*method{}, conns: map[*conn]struct{}{}}
 }
 

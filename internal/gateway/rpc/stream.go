@@ -46,7 +46,7 @@ func (c *call) startHandler() {
 			ctx, cancel = context.WithDeadline(ctx, c.deadline)
 			defer cancel()
 		}
-		err := c.method.handle(&stream{call: c, ctx: ctx})
+		err := Contain(ctx, func() error { return c.method.handle(&stream{call: c, ctx: ctx}) })
 		c.cancel(nil)
 		c.conn.mu.Lock()
 		defer c.conn.mu.Unlock()

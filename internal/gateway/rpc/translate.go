@@ -40,15 +40,22 @@ func (c *call) translate(message []byte) {
 	t := c.method.translation
 	in := t.newMessage()
 	var req *api.Request
-	footprint, err := c.decode(message, in)
-	if err == nil {
-		req, err = t.request(in)
-	}
+	var footprint int
+	err := Contain(c, func() (err error) {
+		footprint, err = c.decode(message, in)
+		if err == nil {
+			req, err = t.request(in)
+		}
+		return err
+	})
 	if c.await(in, footprint, err) {
 		if req.RequestId == "" {
 			req.RequestId = c.requestID
 		}
-		t.Submit(c, req, c.answer)
+		_ = Contain(c, func() error { // The end of the connection answers the call.
+			t.Submit(c, req, c.answer)
+			return nil
+		})
 	}
 }
 
@@ -105,7 +112,10 @@ func (c *call) render() {
 	var message []byte
 	err := StatusOf(c.response)
 	if err == nil {
-		message, err = encode(c.method.translation.reply(c.request, c.response))
+		err = Contain(c, func() (err error) {
+			message, err = encode(c.method.translation.reply(c.request, c.response))
+			return err
+		})
 	}
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 func (r Rules) GRPC(roles map[string]api.Role, linger func() time.Duration) *rpc.Server {
 	config := rpc.Config{
 		KeepSlot: func(socket net.Conn, served rpc.Retirable) bool { return socket.(*countedConn).keepSlot(served) },
-		Memory:   r.Memory, Unauthenticated: r.Unauthenticated, Linger: linger,
+		Memory:   r.Memory, Unauthenticated: r.Unauthenticated, Linger: linger, Logger: r.Logger,
 		Greeting: r.greeting(), Timeout: r.Timeout, Idle: idleTimeoutFactor * r.Timeout,
 	}
 	if r.Identify != nil {

@@ -164,3 +164,13 @@ func TestADrainingStreamRefusesNewRequestsAtOnce(t *testing.T) {
 	_, err = rpc.Recv()
 	require.Equal(t, io.EOF, err)
 }
+
+func TestAPanicInARequestEndsOnlyItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rpc := open(t, gatewaytest.Func(func(context.Context, *api.Request, func(*api.Response)) { panic("planted") }))
+		require.NoError(t, rpc.Send(&api.RequestBatch{Requests: []*api.Request{cancelRequest(1, 2)}}))
+		_, err := rpc.Recv()
+		require.Error(t, err)
+		require.NotErrorIs(t, err, io.EOF)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/rpc"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -25,8 +26,8 @@ const (
 )
 
 // StreamActivatedJobs polls on the worker's behalf, for as long as the worker keeps up.
-func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerStreamingServer[zeebepb.Job]) error {
-	ctx := rpc.Context()
+func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, call grpc.ServerStreamingServer[zeebepb.Job]) error {
+	ctx := call.Context()
 	lease := time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond
 	u := unfinished{server: s, holder: rand.Uint64() | 1, lease: lease, window: newWindow(lease, time.Now())}
 	for u.awaitRoom(ctx) {
@@ -41,7 +42,7 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 		}
 		for _, job := range s.failOversized(ctx, jobs) {
 			u.add(job.rest)
-			if err := rpc.SendMsg(job); err != nil {
+			if err := call.SendMsg(job); err != nil {
 				return err
 			}
 		}
@@ -127,7 +128,12 @@ func (u *unfinished) isFull(ctx context.Context) bool {
 	}
 	var looks sync.WaitGroup
 	for i, s := range u.samples {
-		looks.Go(func() { u.samples[i].fate = u.fateOf(ctx, s) })
+		looks.Go(func() {
+			_ = rpc.Contain(ctx, func() error { // The end of the connection ends the stream.
+				u.samples[i].fate = u.fateOf(ctx, s)
+				return nil
+			})
+		})
 	}
 	looks.Wait()
 	var jobs [lost + 1]int
