@@ -109,7 +109,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.Auth.ClientSecret, "oidc-client-secret", "", "that client's secret, unless it is a public client; prefer MILLRACE_OIDC_CLIENT_SECRET")
 	f.StringVar(&c.Auth.Scopes, "oidc-scopes", "openid profile email", "the scopes that a sign-in asks for, with spaces between them")
 	f.StringVar(&c.Auth.ConsoleURL, "console-url", "", "where browsers open the console; the provider must allow redirects to sign-in/callback below it")
-	f.IntVar(&c.MaxConnections, "max-connections", 0, "how many connections each of --listen and --grpc-listen holds at once (default 5000 for each GiB of --memory, up to 10000)")
+	f.IntVar(&c.MaxConnections, "max-connections", 0, "how many connections each of --listen and --grpc-listen holds at once (default 5000 for each GiB of --memory, or 2500 with TLS, up to 10000)")
 	f.StringVar(&c.Tracing.Endpoint, "trace-endpoint", "", "the URL of an OpenTelemetry collector (OTLP over HTTP): turns on traces")
 	f.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share of requests to trace, where the caller's traceparent does not decide")
 	f.StringVar(&logLevel, "log-level", "info", "the least severe lines to log: debug, info, warn or error")

@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/console"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/platform/machine"
 	"github.com/millrace-io/millrace/internal/sandbox"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -31,7 +32,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 	if err != nil {
 		return err
 	}
-	clients, err := c.listen(rules.Rules)
+	clients, err := c.listen(rules.Rules, c.divideDescriptors(machine.OpenFiles(), rules.TLS != nil))
 	if err != nil {
 		return err
 	}

@@ -43,15 +43,15 @@ type listeners struct {
 	endWaits []func()
 }
 
-func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
+func (c *Config) listen(rules serve.Rules, files descriptorShares) (l *listeners, err error) {
 	l = &listeners{turns: serve.NewTurns(max(1, c.Cores)), boundAt: time.Now()}
-	budget := cmp.Or(c.Memory, memory.Standard)
-	share := divide(budget).connections
-	most := cmp.Or(c.MaxConnections, min(budget.Scale(standardMaxConnections), standardMaxConnections))
-	httpSlots := rules.HTTPSlots(most, share)
-	grpcSlots := rules.GRPCSlots(most, share)
-	httpSlots.Turns = l.turns
-	grpcSlots.Turns = l.turns
+	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
+	httpSlots := rules.HTTPSlots(files.connections, share)
+	grpcSlots := rules.GRPCSlots(files.connections, share)
+	for _, slots := range []*serve.Slots{&httpSlots, &grpcSlots} {
+		slots.Turns = l.turns
+		slots.Spare = files.spare
+	}
 	if sockets := inheritSockets(); sockets != nil {
 		l.httpListener = serve.Bounded(sockets[0], httpSlots)
 		l.grpcListener = serve.Bounded(sockets[1], grpcSlots)

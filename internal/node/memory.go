@@ -13,6 +13,7 @@ const (
 	standardClients         = 384 << 20
 	standardUnauthenticated = 128 << 20
 	standardInbox           = 64 << 20
+	standardPeerQueues      = 256 << 20
 	// standardConnections is for the connections of unauthenticated clients, on each of the two ports.
 	standardConnections = 192 << 20
 	// standardMaxConnections take about a quarter of the budget on the gRPC port, and a tenth on the other.
@@ -29,7 +30,7 @@ type memoryShares struct {
 	clients, decoders int
 	unauthenticated   int
 	connections       int
-	inbox             int
+	inbox, peerQueues int
 	engine            engine.Sizes
 }
 
@@ -42,6 +43,7 @@ func divide(budget memory.Bytes) memoryShares {
 		unauthenticated: budget.Scale(standardUnauthenticated),
 		connections:     budget.Scale(standardConnections),
 		inbox:           max(tcp.LargeFrameBytes, budget.Scale(standardInbox)),
+		peerQueues:      budget.Scale(standardPeerQueues),
 		engine:          engine.DefaultSizes.Scaled(budget.Scale),
 	}
 }

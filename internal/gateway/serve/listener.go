@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"io"
@@ -22,8 +23,8 @@ const (
 	longestWait = 5 * time.Second
 	// refusalTime is how long a displaced connection stays open for its refusal.
 	refusalTime = 250 * time.Millisecond
-	// spareSockets is how many connections may wait beside a port that is full.
-	spareSockets = 1024
+	// SpareSockets is how many connections may wait beside a port that is full, unless its Slots say otherwise.
+	SpareSockets = 1024
 	// acceptPause follows a failure to accept a connection, as when the process is out of file descriptors.
 	acceptPause = 50 * time.Millisecond
 	// peekEvery is how often the silent connections that wait are checked for input.
@@ -36,6 +37,8 @@ const (
 type Slots struct {
 	// All is how many connections are served at once, and Unauthenticated is how many of those may have shown no token.
 	All, Unauthenticated int
+	// Spare, unless it is zero, takes the place of SpareSockets.
+	Spare int
 	// Kept, unless it is zero, is how many connections that have shown a token may stay open although some are idle.
 	Kept int
 	// Grace is how long an unauthenticated client keeps its slot although another connection waits for it.
@@ -189,7 +192,7 @@ func (l *boundedListener) enqueue(socket *net.TCPConn) {
 	c := &countedConn{halfCloser: socket, socket: socket, listener: l, since: time.Now()}
 	c.asWaiting = l.waiting.PushBack(c)
 	l.lanes.add(c)
-	if l.served+l.waiting.Len() > l.slots.All+spareSockets {
+	if l.served+l.waiting.Len() > l.slots.All+cmp.Or(l.slots.Spare, SpareSockets) {
 		l.turnAway(l.lanes.leastPromising())
 	}
 }

@@ -14,6 +14,9 @@ import (
 // unknownMemory stands for the memory of a system that does not say how much it has.
 const unknownMemory = 1 << 50
 
+// unlimitedFiles stands for the open files of a system that does not limit them.
+const unlimitedFiles = 1 << 30
+
 // A Share is a part of a machine.
 type Share struct {
 	Cores int
@@ -24,7 +27,7 @@ type Share struct {
 // Own returns this process's share of its machine or container.
 //
 // A process that is pinned to some of the cores is taken to have neighbours on the others. So it gets the
-// same fraction of the memory as of the cores.
+// same fraction of the memory as of the cores, unless it is alone in a control group that has a limit on memory.
 func Own() Share { return own(os.DirFS("/"), runtime.NumCPU()) }
 
 // own reads the file system root, for a process that may run on so many cores.
@@ -40,14 +43,22 @@ func own(root fs.FS, allowedCores int) Share {
 			whole.lowerTo(Share{Memory: kibibytes << 10})
 		}
 	}
+	machineMemory := whole.Memory
+	hasOwnLimit := false
 	for _, group := range system.controlGroups() {
 		whole.lowerTo(Share{Cores: system.quota(group)})
 		whole.lowerTo(Share{Cores: countCores(system.read(group, "cpuset.cpus.effective"))})
 		whole.lowerTo(Share{Cores: countCores(system.read(group, "cpuset.effective_cpus"))})
-		whole.lowerTo(Share{Memory: system.number(group, "memory.max")})
-		whole.lowerTo(Share{Memory: system.number(group, "memory.limit_in_bytes")})
+		for _, file := range []string{"memory.max", "memory.high", "memory.limit_in_bytes"} {
+			limit := system.number(group, file)
+			whole.lowerTo(Share{Memory: limit})
+			hasOwnLimit = hasOwnLimit || limit > 0 && limit < machineMemory && system.hasOneProcess(group)
+		}
 	}
 	cores := min(allowedCores, whole.Cores)
+	if hasOwnLimit {
+		return Share{Cores: cores, Memory: whole.Memory}
+	}
 	return Share{Cores: cores, Memory: whole.Memory / int64(whole.Cores) * int64(cores)}
 }
 
@@ -91,6 +102,21 @@ func (f files) controlGroups() (folders []string) {
 		}
 	}
 	return folders
+}
+
+// hasOneProcess counts the processes of a control group and of those below it.
+func (f files) hasOneProcess(group string) bool {
+	processes := 0
+	_ = fs.WalkDir(f.root, group, func(name string, entry fs.DirEntry, err error) error { // What cannot be read has none.
+		if err == nil && entry.IsDir() {
+			processes += len(strings.Fields(f.read(name, "cgroup.procs")))
+		}
+		if processes > 1 {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return processes == 1
 }
 
 // quota returns a control group's limit on CPU time, in whole cores, or zero if it has none.

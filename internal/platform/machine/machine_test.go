@@ -27,6 +27,19 @@ func TestAShareFollowsPinningAndControlGroups(t *testing.T) {
 		"pinned within a container's cores": {map[string]string{
 			"proc/self/cgroup": "0::/\n", "sys/fs/cgroup/cpuset.cpus.effective": "0-2,8\n", "sys/fs/cgroup/memory.max": "8589934592\n",
 		}, 2, Share{2, 4 * gibibyte}},
+		"pinned, and alone under its limit": {map[string]string{
+			"proc/self/cgroup": "0::/unit\n", "sys/fs/cgroup/unit/cgroup.procs": "7\n", "sys/fs/cgroup/unit/memory.max": "4294967296\n",
+		}, 2, Share{2, 4 * gibibyte}},
+		"pinned, and alone in a group whose parent has a limit and another process": {map[string]string{
+			"proc/self/cgroup": "0::/slice/a\n", "sys/fs/cgroup/slice/memory.max": "17179869184\n",
+			"sys/fs/cgroup/slice/a/cgroup.procs": "7\n", "sys/fs/cgroup/slice/b/cgroup.procs": "8\n",
+		}, 2, Share{2, 2 * gibibyte}},
+		"pinned, and alone without a limit": {map[string]string{
+			"proc/self/cgroup": "0::/unit\n", "sys/fs/cgroup/unit/cgroup.procs": "7\n", "sys/fs/cgroup/unit/memory.limit_in_bytes": "9223372036854771712\n",
+		}, 2, Share{2, 8 * gibibyte}},
+		"a limit from which it is throttled": {map[string]string{
+			"proc/self/cgroup": "0::/\n", "sys/fs/cgroup/memory.max": "4294967296\n", "sys/fs/cgroup/memory.high": "1073741824\n",
+		}, 16, Share{16, gibibyte}},
 		"a container with version 1": {map[string]string{
 			"proc/self/cgroup":                           "5:cpu,cpuacct:/docker/abc\n4:memory:/docker/abc\n",
 			"sys/fs/cgroup/memory/memory.limit_in_bytes": "2147483648\n",

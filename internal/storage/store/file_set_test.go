@@ -215,3 +215,17 @@ func TestADamagedFilterHidesNoRow(t *testing.T) {
 		}
 	}
 }
+
+func TestPointReadsKeepNoMoreFilesOpenThanTheNodeHasRoomFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewCacheWithin(1<<20, 4)
+		defer cache.Close()
+		s, err := Open(testDir, Options{FS: vfs.NewMem(), Cache: cache})
+		require.NoError(t, err)
+		interleaved(t, s, 4)
+		readAll(t, s)
+		require.Len(t, s.files.opened, 2)
+		require.NoError(t, s.Close())
+		require.EqualValues(t, 2, cache.spareFiles.Load())
+	})
+}

@@ -74,6 +74,7 @@ type Network struct {
 	refused     func(address string)
 
 	framesSent, bytesSent atomic.Uint64
+	freeForQueues         atomic.Int64
 }
 
 // Listen accepts links at address. It calls receive on one goroutine for each
@@ -102,6 +103,7 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 
 		connections: make(map[endpoint][]*connection),
 	}
+	n.freeForQueues.Store(unlimitedQueues)
 	// Firewalls and fault proxies tell nodes apart by their source address.
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		n.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
@@ -117,6 +119,11 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 
 // Address is where the network listens, with the port filled in if it was 0.
 func (n *Network) Address() string { return n.listener.Addr().String() }
+
+const unlimitedQueues = 1 << 50
+
+// LimitQueues bounds the memory of the frames that wait for all peers together. It may be called once.
+func (n *Network) LimitQueues(bytes int) { n.freeForQueues.Add(int64(bytes) - unlimitedQueues) }
 
 // Advertise gives the address under which other nodes know this one. Until then, they cannot answer
 // on the connections that it dials.

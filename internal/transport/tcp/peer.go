@@ -35,9 +35,12 @@ type peer struct {
 
 func (n *Network) startPeer(to endpoint) *peer {
 	ctx, stop := context.WithCancel(n.ctx)
-	p := &peer{network: n, destination: destination{endpoint: to}, queue: newQueue(), stop: stop, started: time.Now()}
+	p := &peer{network: n, destination: destination{endpoint: to}, queue: newQueue(&n.freeForQueues), stop: stop, started: time.Now()}
 	p.sentAt.Store(int64(-watchFor))
-	n.goroutines.Go(func() { p.run(ctx) })
+	n.goroutines.Go(func() {
+		p.run(ctx)
+		p.queue.empty(time.Now().Add(2 * maxWait)) // All its frames expire, and give their memory back.
+	})
 	return p
 }
 

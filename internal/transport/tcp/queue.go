@@ -3,11 +3,14 @@ package tcp
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	queueBytes = 32 << 20
+	// leastQueueBytes is what a queue may fill whatever the others have.
+	leastQueueBytes = 256 << 10
 	// frameOverheadBytes makes queueBytes bound a queue of tiny frames too.
 	frameOverheadBytes = 64
 	// maxWait is the age at which a queued frame is dropped. Its sender has retried by then, and it
@@ -21,6 +24,8 @@ type queue struct {
 	frames []queued
 	bytes  int
 	pushed chan struct{}
+	// free is what is left of the memory for all of a node's queues.
+	free *atomic.Int64
 }
 
 type queued struct {
@@ -28,15 +33,18 @@ type queued struct {
 	since time.Time
 }
 
-func newQueue() *queue { return &queue{pushed: make(chan struct{}, 1)} }
+func newQueue(free *atomic.Int64) *queue { return &queue{pushed: make(chan struct{}, 1), free: free} }
 
-// push adds a frame, or drops it if the queue is full.
+// push adds a frame, or drops it if the queue is full. A queue grows only while it has less than is left free, so peers
+// that read nothing leave room for the others.
 func (q *queue) push(frame []byte, now time.Time) {
 	q.mu.Lock()
 	q.expire(now)
-	if bytes := q.bytes + Charge(frame) + frameOverheadBytes; bytes <= queueBytes {
+	charge := Charge(frame) + frameOverheadBytes
+	if q.bytes+charge <= queueBytes && (q.bytes < leastQueueBytes || int64(q.bytes+charge) <= q.free.Load()) {
 		q.frames = append(q.frames, queued{frame, now})
-		q.bytes = bytes
+		q.bytes += charge
+		q.free.Add(-int64(charge))
 	}
 	q.mu.Unlock()
 	signal(q.pushed)
@@ -88,7 +96,9 @@ func (q *queue) removeFirst() []byte {
 	frame := q.frames[0].frame
 	q.frames[0] = queued{}
 	q.frames = q.frames[1:]
-	q.bytes -= Charge(frame) + frameOverheadBytes
+	charge := Charge(frame) + frameOverheadBytes
+	q.bytes -= charge
+	q.free.Add(int64(charge))
 	return frame
 }
 
