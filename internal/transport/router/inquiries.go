@@ -29,6 +29,9 @@ const (
 	// overtakenFor is how long after the finding of step 4 the reply may still come, since paths change. It doubles with each
 	// reply that a request has given up, or a path that is always slower than this would let none arrive.
 	overtakenFor = 2 * tick
+	// reorderedFor takes its place after a lost frame, so that the next attempt goes while the link still works. It is not zero,
+	// because a frame that has been overtaken looks lost until it comes.
+	reorderedFor = tick / 4
 	// largeReply is the size above which a reply may fall behind a finding for its size alone.
 	largeReply = 64 << 10
 	// maxAsked keeps an inquiry small enough to be relayed. The other attempts wait for the next tick.
@@ -146,13 +149,21 @@ func (r *Router) receiveFinding(reply *wire.Reply) {
 			r.transmit(req, now)
 		}
 	}
+	var lost []uint64
 	for _, offset := range reply.Finding.Ended {
 		if req := r.openAttempt(r.pingID + offset*idStep); req != nil && req.lostAt == 0 {
 			req.lostAt = now + overtakenFor<<req.repliesLost
 			if r.Transport.LostSince(req.via, req.sentAt) { // The link has lost a frame, and works at this instant.
-				req.lostAt = now
-				r.review(req, now)
+				req.lostAt = now + reorderedFor
+				lost = append(lost, req.id)
 			}
 		}
+	}
+	if lost != nil {
+		r.Loop.After(reorderedFor, func() {
+			for req := range r.attemptsIn(lost) {
+				r.review(req, r.Runtime.Now())
+			}
+		})
 	}
 }
