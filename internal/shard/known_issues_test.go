@@ -46,10 +46,11 @@ func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
 	knownissue.Expect(t, "unfit-signals-accepted", `is not less than or equal to "5000"`, func(t testing.TB) { require.LessOrEqual(t, took, int64(5*state.Second)) })
 }
 
-func TestASuspensionCostsTheSameAtAnyWidth(t *testing.T) {
+func TestASuspensionCostsTheSameWithAnyNumberOfJobs(t *testing.T) {
 	suspend := func(instance uint64) *api.Request { return suspension(instance, false) }
-	narrow := costOnWideInstance(t, 1000, suspend)
-	wide := costOnWideInstance(t, 4000, suspend)
+	const jobs = "serviceTask; job item"
+	narrow := costOnWideActivity(t, 1000, jobs, suspend)
+	wide := costOnWideActivity(t, 4000, jobs, suspend)
 	require.Less(t, wide, 5*narrow, knownissue.Worse)
 	knownissue.Expect(t, "unbounded-wide-reads", "is not less than", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }

@@ -225,7 +225,7 @@ func (r *sliceRun) bringChildrenForward(i *instances.Instance, by uint64) {
 	if !i.Awaits(process.ChildWait) {
 		return
 	}
-	for w := range i.Waits() {
+	for w := range i.WaitsOf(process.ChildWait) {
 		if w.InCallTree && w.Child != 0 && keys.Block(w.Child) <= r.part.LastBlock {
 			r.bringForward(i, w.Child, by)
 		}

@@ -80,9 +80,9 @@ func (ft *Table) putTimersAhead(f *callTree, signal *record.Input) bool {
 
 // notePassedTimers has a journal say that a signal goes ahead of timers. If it finds no wait, later ones can still collect it.
 func (ft *Table) notePassedTimers(i *instances.Instance, name string) {
-	ft.Meter.ChargeWork(i.Breadth())
-	for w := range i.Waits() {
-		if w.Kind == process.SignalWait && w.Name == name {
+	ft.Meter.ChargeWork(i.BreadthOf(process.SignalWait))
+	for w := range i.WaitsOf(process.SignalWait) {
+		if w.Name == name {
 			ft.Instances.Record(i, ft.Runner.NoteMissed(i.Instance, process.Cause{Time: ft.Meta.Now}, w.ID))
 			return
 		}

@@ -50,10 +50,10 @@ func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, is
 	if i.Caller.CallTree != 0 || i.Model.HasCalls && i.Awaits(process.ChildWait) {
 		isSure = tq.visitListed(i.Instance, t, consider)
 	} else if i.Awaits(process.TimerWait) && !i.Suspended() {
-		tq.Meter.ChargeWork(i.Breadth())
+		tq.Meter.ChargeWork(i.BreadthOf(process.TimerWait))
 		limit = max(limit, i.Breadth()/dueAtOnce)
-		for w := range i.Waits() {
-			if w.Kind == process.TimerWait && !w.Resumes() {
+		for w := range i.WaitsOf(process.TimerWait) {
+			if !w.Resumes() {
 				consider(i, w)
 			}
 		}
