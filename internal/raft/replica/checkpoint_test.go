@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/storage/folder"
@@ -99,4 +100,26 @@ func TestABackupBarrierCopiesInStepsAndBeginsNoCheckpoint(t *testing.T) {
 	r.pressureAt(0)
 	require.False(t, r.store.IsPassing())
 	require.False(t, r.host.checkpoints.anyIdle())
+}
+
+func TestAFollowerAppliesNothingMoreWhileTooManyRowsAwaitItsDisk(t *testing.T) {
+	r := newCheckpointRig(t)
+	r.replica.applier = r.applier
+	follower := &raftNode{replica: r.replica, host: r.host, committed: 1}
+	follower.flow.node = follower
+	entry := &raftpb.Entry{Index: new(uint64(1))}
+	follower.backlog.add(committedEntry{Entry: entry}, 0)
+	follower.backlog.endBatch(&raftpb.Message{Entries: []*raftpb.Entry{entry}})
+
+	r.pressureAt(100*leastOverfull/rigCheckpointBytes + 10)
+	follower.workOffBacklog()
+	require.Zero(t, follower.backlog.handed)
+
+	for range 2 { // The second checkpoint has what had gathered behind the first.
+		r.writer.Advance(0)
+		r.applying.Advance(time.Second)
+	}
+	require.Less(t, r.store.DirtyBytes(), rigCheckpointBytes)
+	follower.workOffBacklog()
+	require.EqualValues(t, 1, follower.backlog.handed)
 }
