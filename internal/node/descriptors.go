@@ -13,21 +13,28 @@ type descriptorShares struct {
 	// connections are served on each of the two ports, and spare ones may wait beside those.
 	connections, spare int
 	stores             int
+	// needed is a limit that has room for all the connections that were wanted.
+	needed int
 }
 
-// divideDescriptors warns if the limit has no room for all the connections that the node would take otherwise.
-func (c *Config) divideDescriptors(limit int, secured bool) descriptorShares {
+func divideDescriptors(limit, wantedConnections int, hasDocuments bool) descriptorShares {
 	perPlace := 2 // It has a socket on each port.
-	if c.Documents != "" {
+	if hasDocuments {
 		perPlace++ // An upload or a download holds a file.
 	}
-	wanted := c.wantedConnections(secured)
-	s := descriptorShares{spare: min(serve.SpareSockets, max(1, limit/32))}
-	s.connections = min(wanted, max(1, (limit/2-2*s.spare)/perPlace))
+	s := descriptorShares{spare: min(serve.SpareSockets, max(1, limit/32)), needed: 2 * (perPlace*wantedConnections + 2*serve.SpareSockets)}
+	s.connections = min(wantedConnections, max(1, (limit/2-2*s.spare)/perPlace))
 	s.stores = limit - limit/8 - perPlace*s.connections - 2*s.spare
+	return s
+}
+
+// fitDescriptors warns if the limit has no room for all the connections that the node would take otherwise.
+func (c *Config) fitDescriptors(limit int, secured bool) descriptorShares {
+	wanted := c.wantedConnections(secured)
+	s := divideDescriptors(limit, wanted, c.Documents != "")
 	if s.connections < wanted {
 		c.Logger.Warn("the limit on open files lowers --max-connections: raise it with `ulimit -n` or LimitNOFILE if the node has that many clients",
-			"limit", limit, "needed", 2*(perPlace*wanted+2*serve.SpareSockets), "connections", s.connections)
+			"limit", limit, "needed", s.needed, "connections", s.connections)
 	}
 	return s
 }

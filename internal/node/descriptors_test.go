@@ -14,7 +14,7 @@ func TestConnectionsAndStoresLeaveDescriptorsForTheLog(t *testing.T) {
 		for documents, perPlace := range map[string]int{"": 2, "/documents": 3} {
 			for _, most := range []int{0, 100, 1 << 20} {
 				c := Config{Documents: documents, Security: Security{MaxConnections: most}, Logger: slog.New(slog.DiscardHandler)}
-				s := c.divideDescriptors(limit, false)
+				s := c.fitDescriptors(limit, false)
 				clients := perPlace*s.connections + 2*s.spare
 				require.LessOrEqual(t, clients, limit/2)
 				require.LessOrEqual(t, clients+s.stores, limit-limit/8)
