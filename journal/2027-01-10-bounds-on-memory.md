@@ -18,7 +18,7 @@ On a budget of 512 MiB, 300 clients took a node to 1.7 and 2.1 GB before, and to
 ## Rows that await a follower's checkpoint
 
 The third attempt at [many-heavy-processes](bugs/2027-01-02-many-heavy-processes.md) found that the memory was a follower's, and proposed that followers report their backlog to the leader.
-That was not built: one slow disk of three would then have the shard's large writes refused. Instead a follower leaves committed entries in its log until its checkpoint has ended. It still stores and acknowledges them.
+That was not built: one slow disk of three would then have the shard's large writes refused. Instead a follower leaves committed entries in its log until its checkpoint has ended. It still stores and acknowledges them, and it goes on once its leader is silent, so that a full disk cannot keep a shard without one.
 
 Three nodes with one core and a budget of 1,024 MiB had 200 processes that had been light, each with three instances that wrote 2 MB at one instant. The builds ran alternately on a busy machine, and the later one had other fixes too.
 

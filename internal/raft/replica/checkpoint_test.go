@@ -103,23 +103,30 @@ func TestABackupBarrierCopiesInStepsAndBeginsNoCheckpoint(t *testing.T) {
 }
 
 func TestAFollowerAppliesNothingMoreWhileTooManyRowsAwaitItsDisk(t *testing.T) {
-	r := newCheckpointRig(t)
-	r.replica.applier = r.applier
-	follower := &raftNode{replica: r.replica, host: r.host, committed: 1}
-	follower.flow.node = follower
-	entry := &raftpb.Entry{Index: new(uint64(1))}
-	follower.backlog.add(committedEntry{Entry: entry}, 0)
-	follower.backlog.endBatch(&raftpb.Message{Entries: []*raftpb.Entry{entry}})
+	for _, leaderDies := range []bool{false, true} {
+		r := newCheckpointRig(t)
+		r.replica.applier = r.applier
+		follower := &raftNode{replica: r.replica, host: r.host, committed: 1, leader: 2, peerHeardAt: map[uint64]time.Duration{}}
+		follower.flow.node = follower
+		entry := &raftpb.Entry{Index: new(uint64(1))}
+		follower.backlog.add(committedEntry{Entry: entry}, 0)
+		follower.backlog.endBatch(&raftpb.Message{Entries: []*raftpb.Entry{entry}})
 
-	r.pressureAt(100*leastOverfull/rigCheckpointBytes + 10)
-	follower.workOffBacklog()
-	require.Zero(t, follower.backlog.handed)
+		r.pressureAt(100*leastOverfull/rigCheckpointBytes + 10)
+		follower.workOffBacklog()
+		require.Zero(t, follower.backlog.handed)
 
-	for range 2 { // The second checkpoint has what had gathered behind the first.
-		r.writer.Advance(0)
-		r.applying.Advance(time.Second)
+		if leaderDies {
+			r.applying.Advance(writeSetTimeout)
+		} else {
+			for range 2 { // The second checkpoint has what had gathered behind the first.
+				r.writer.Advance(0)
+				r.applying.Advance(time.Second)
+			}
+			require.Less(t, r.store.DirtyBytes(), rigCheckpointBytes)
+			follower.peerHeardAt[follower.leader] = r.applying.Now()
+		}
+		follower.workOffBacklog()
+		require.EqualValues(t, 1, follower.backlog.handed)
 	}
-	require.Less(t, r.store.DirtyBytes(), rigCheckpointBytes)
-	follower.workOffBacklog()
-	require.EqualValues(t, 1, follower.backlog.handed)
 }
