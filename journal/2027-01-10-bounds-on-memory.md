@@ -25,6 +25,8 @@ Three nodes with one core and a budget of 1,024 MiB had 200 processes that had b
 | | highest memory, MB | a bystander's latest timer, s | its starts refused, of about 120 |
 |---|---|---|---|
 | before | 2,042, 1,855 and 1,966 | 8.1, 5.7 and 3.9 | 16, 9 and 3 |
-| after | 1,217, 1,300 and 1,226 | 2.9, 4.8 and 4.6 | 4, 5 and 0 |
+| waiting whatever the leader does | 1,217, 1,300 and 1,226 | 2.9, 4.8 and 4.6 | 4, 5 and 0 |
+| as built, run later | 1,099, 1,394, 1,364 and 1,214 | 4.2, 12.7, 6.0 and 4.7 | 4, 0, 10 and 11 |
 
+In the run with 12.7 s, the watching began 15 s later than in the others, so that figure may be the script's. The timers gained nothing that these runs can show.
 The threshold is 250% of a checkpoint's size, which is above the 215% at which a leader refuses large writes. So a follower whose disk is as quick as its leader's seldom waits. No other threshold was measured.

@@ -32,5 +32,5 @@ The first 5 s were gentler, with 0.9 GB against 1.2 in the runs that showed them
 So the larger cause is that only the leader's disk holds a flow back. What is left to try is to let followers report theirs.
 
 **A fourth attempt, 2027-01-10, which stays.** A follower stops applying while 250% of a checkpoint's size awaits its disk; see [the bounds on memory](../2027-01-10-bounds-on-memory.md).
-With a budget of 1,024 MiB, the highest memory fell from 1.9 to 2.0 GB to 1.2 to 1.3 GB. `TestAFollowerAppliesNothingMoreWhileTooManyRowsAwaitItsDisk` guards that.
+With a budget of 1,024 MiB, the highest memory fell from 1.9 to 2.0 GB to 1.1 to 1.4 GB. A bystander's timers were still over 5 s late in some runs. `TestAFollowerAppliesNothingMoreWhileTooManyRowsAwaitItsDisk` guards that.
 The leader still runs the first batch of each process that has been light, so its test is still expected to fail. A follower that waits is behind, and must apply the rest before it can serve as leader.
