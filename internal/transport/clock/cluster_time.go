@@ -83,9 +83,10 @@ func (t Interval) intersect(other Interval) Interval {
 }
 
 // stamp returns the time that entries get for a bound. It rises with the bound, on all nodes alike.
-func (t Interval) stamp(bound time.Duration) time.Duration {
-	return max(bound, t.SlowUntil-(t.SlowUntil-bound)/slowdown)
-}
+func (t Interval) stamp(bound time.Duration) time.Duration { return Slowed(bound, t.SlowUntil) }
+
+// Slowed is Interval.stamp in any unit. Shards use it too, so a change needs a new cluster version.
+func Slowed[T ~int64](bound, slowUntil T) T { return max(bound, slowUntil-(slowUntil-bound)/slowdown) }
 
 // Interval returns this node's, as it is now.
 func (n *Node) Interval() Interval {
@@ -145,6 +146,7 @@ func (n *Node) prefers(theirs, own Interval) bool {
 // setInterval replaces the interval, and passes the news on.
 func (n *Node) setInterval(t Interval) {
 	n.interval = t
+	n.keeper.left = nil
 	n.pingNeighbours()
 }
 
@@ -188,6 +190,9 @@ type Time struct {
 	WallOffset time.Duration
 	// MayLeap says that those clocks have jumped far ahead, and that no keeper has been heard since, so the cluster's time may yet follow them.
 	MayLeap bool
+	// A majority of those clocks are ahead of the interval by at least LeastOffset, and a majority by at most MostOffset.
+	// Both go by the interval before it is slowed until SlowUntil.
+	LeastOffset, MostOffset, SlowUntil time.Duration
 }
 
 // Time returns the time for a group on some nodes. It returns false unless a majority of them agree on the cluster's time, and by their wall clocks.
@@ -209,7 +214,7 @@ func (n *Node) Time(nodes []uint64) (_ Time, ok bool) {
 		low = min(max(low, wallLow+(wallHigh-wallLow-width)/2), high-width)
 		high = low + width
 	}
-	now := Time{Low: t.stamp(low), High: t.stamp(high)}
+	now := Time{Low: t.stamp(low), High: t.stamp(high), LeastOffset: wallLow - high, MostOffset: wallHigh - low, SlowUntil: t.SlowUntil}
 	now.WallOffset = min(0, wallLow-now.Low) + max(0, wallLow-now.High)
 	if now.WallOffset <= maxWallLead {
 		return now, true

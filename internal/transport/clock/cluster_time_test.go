@@ -147,7 +147,7 @@ func TestAMachineThatWasSuspendedTakesNoUpperBoundFromTheFramesThatHaveWaited(t 
 func TestNarrowingKeepsRightClocksInsideTheInterval(t *testing.T) {
 	const wall = 1000 * time.Hour
 	for _, wide := range []Interval{{Era: 1, Low: wall - 5*time.Millisecond, High: wall}, {Era: 1, Low: wall, High: wall + 5*time.Millisecond}} {
-		narrowed := wide.towards(wall, wall, time.Millisecond)
+		narrowed := wide.towards(wall, wall, wide.reach(time.Millisecond))
 		require.LessOrEqual(t, narrowed.Low, wall)
 		require.GreaterOrEqual(t, narrowed.High, wall)
 		require.Equal(t, 4*time.Millisecond, narrowed.High-narrowed.Low)
@@ -182,4 +182,26 @@ func TestTheLocalClocksAreReadOnlyUnderTheLock(t *testing.T) {
 	}
 	require.NotZero(t, n.Interval().Era)
 	require.NotZero(t, readings)
+}
+
+// The first turn can narrow only one end, because the other clock lies beyond the other.
+func TestAClockThatIsBrieflyOffAfterAnOutageDoesNotKeepTheIntervalWide(t *testing.T) {
+	for _, skew := range []time.Duration{-600 * time.Millisecond, 600 * time.Millisecond} {
+		r := newRig(time.Millisecond)
+		keep := func(term uint64) {
+			for range 20 {
+				r.nodes[1].keepTime(term, 2*tick)
+				r.chat(3 * tick)
+			}
+		}
+		keep(1)
+		r.nodes[3].mute = true
+		r.Advance(20 * time.Minute)
+		r.nodes[2].skew = skew
+		keep(2)
+		require.Greater(t, r.nodes[1].Status().Uncertainty, 300*time.Millisecond)
+		r.nodes[2].skew = 0
+		keep(2)
+		require.Less(t, r.nodes[1].Status().Uncertainty, 10*time.Millisecond)
+	}
 }

@@ -17,6 +17,7 @@ import (
 //  2. Raft confirms that it still leads. So no successor had been elected at step 1, and a quorum has heard the announcement.
 //  3. It narrows the noted interval, by what the time since its last turn allows. Its first turn also spends the time between the
 //     last announcement that it has heard and its own. That is how the intervals become narrow at once after an outage.
+//     What a turn leaves unused is kept for the later turns of the same lead; see reach.
 //
 // If no node has an interval, or the wall clocks are more than maxStep away, the keeper begins a new era from those instead; see clocksToFollow.
 // A node that has not heard of that is out of order with the others.
@@ -37,6 +38,23 @@ type keeper struct {
 	// era is the one in which spentUntil was reckoned, and confirming says that a turn is at step 2.
 	era        uint64
 	confirming bool
+	// left is the reach after the last turn, or nil.
+	left *reach
+}
+
+// A reach says how far the keeper may move its ends at some uptime. No node's upper bound is below maxLow, and no lower bound above minHigh.
+type reach struct{ uptime, maxLow, minHigh time.Duration }
+
+// reach returns the one that some unspent time gives.
+func (t Interval) reach(credit time.Duration) reach {
+	return reach{t.Uptime, t.Low + credit, t.High - credit}
+}
+
+// plus adds what an earlier reach has left. The other nodes have widened since, even if their clocks and ours drift apart.
+func (r reach) plus(earlier reach) reach {
+	passed := r.uptime - earlier.uptime
+	widened := ppm(passed, widening-2*maxDrift)
+	return reach{r.uptime, max(r.maxLow, earlier.maxLow+passed+widened), min(r.minHigh, earlier.minHigh+passed-widened)}
 }
 
 // A Lead names one term of the catalog's group.
@@ -92,6 +110,7 @@ func (n *Node) beginTurn(c Catalog) (finish func()) {
 	case n.quorumAgrees(c.Nodes):
 		if k.era != noted.Era {
 			k.era = noted.Era
+			k.left = nil
 			k.spentUntil = noted.Uptime - max(0, noted.Low-noted.KeptUntil)
 		}
 		n.interval.KeptUntil = max(noted.KeptUntil, noted.High+keptAhead)
@@ -104,11 +123,11 @@ func (n *Node) beginTurn(c Catalog) (finish func()) {
 	return finish
 }
 
-// towards moves each end inwards by up to credit, towards the bounds of the wall clocks. If those lie outside the interval, it aims at
+// towards moves each end inwards within a reach, towards the bounds of the wall clocks. If those lie outside the interval, it aims at
 // the nearest that are within reach. Otherwise one end would outrun the other, and all writes would wait.
-func (t Interval) towards(low, high, credit time.Duration) Interval {
-	maxLow := min(t.Low+credit, t.High)
-	minHigh := max(t.High-credit, t.Low)
+func (t Interval) towards(low, high time.Duration, r reach) Interval {
+	maxLow := min(r.maxLow, t.High)
+	minHigh := max(r.minHigh, t.Low)
 	switch {
 	case low > t.High:
 		high -= low - maxLow
@@ -122,9 +141,14 @@ func (t Interval) towards(low, high, credit time.Duration) Interval {
 
 // narrow takes step 3. It is given the bounds that the wall clocks had when the interval was noted.
 func (n *Node) narrow(noted Interval, low, high time.Duration) {
-	credit := ppm(noted.Uptime-n.keeper.spentUntil, 2*(widening-maxDrift))
-	n.keeper.spentUntil = noted.Uptime
-	narrowed := noted.towards(low, high, credit)
+	k := &n.keeper
+	r := noted.reach(ppm(noted.Uptime-k.spentUntil, 2*(widening-maxDrift)))
+	if k.left != nil {
+		r = r.plus(*k.left)
+	}
+	narrowed := noted.towards(low, high, r)
+	k.spentUntil = noted.Uptime
+	k.left = &reach{r.uptime, min(r.maxLow, narrowed.High), max(r.minHigh, narrowed.Low)}
 	own := n.current()
 	narrowed = narrowed.at(own.Uptime)
 	if own.meets(narrowed) {
@@ -133,7 +157,7 @@ func (n *Node) narrow(noted Interval, low, high time.Duration) {
 }
 
 // clocksToFollow returns the bounds of the catalog's wall clocks. A leap to those would concern every shard and cannot be undone.
-// So if they are far from the cluster's time, the clocks of this node's neighbours have a vote too.
+// So if they are far from the cluster's time, the clocks of this node's neighbours have a vote too, and a silent one does not agree.
 func (n *Node) clocksToFollow(c Catalog) (low, high time.Duration, ok bool) {
 	low, high, ok = n.wallTime(c.Nodes)
 	if !ok || !n.current().isFarFrom(low, high) {
@@ -141,7 +165,9 @@ func (n *Node) clocksToFollow(c Catalog) (low, high time.Duration, ok bool) {
 	}
 	n.pingNeighbours() // Gossip alone leaves their readings too old.
 	voters := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Nodes, n.Neighbours()))))
-	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id != n.Self && n.Suspect(id) })
+	if n.interval.Era == 0 { // Nothing works without a time, so the first one cannot wait for the silent.
+		voters = slices.DeleteFunc(voters, func(id uint64) bool { return id != n.Self && n.Suspect(id) })
+	}
 	readings, _ := n.readClocks(voters, nil, (*clockBounds).sharpOrSlow)
 	agreeing := slices.DeleteFunc(readings, func(r reading) bool { return areFarApart(r.low, r.high, low, high) })
 	if 2*len(agreeing) >= len(voters) {

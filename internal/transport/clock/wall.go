@@ -48,6 +48,23 @@ type clockBounds struct {
 	since time.Duration
 	// trusted is the furthest ahead that the clock has lately been without probation, as an offset like high.
 	trusted, probationEnds time.Duration
+	// former covers the offsets that the clock has lately jumped from. The second is the older.
+	former [2]formerOffsets
+}
+
+// formerOffsets bounds those that a clock has left in one span of oldestReading, which ends at some time.
+type formerOffsets struct{ low, high, ends time.Duration }
+
+// oldestReading is the longest ago that a reading which still counts can have been taken.
+const oldestReading = maxRoundTrip + maxReadingAge
+
+func (c *clockBounds) leave(low, high, now time.Duration) {
+	if f := &c.former[0]; now < f.ends {
+		f.low = min(f.low, low)
+		f.high = max(f.high, high)
+	} else {
+		c.former = [2]formerOffsets{{low, high, now + oldestReading}, *f}
+	}
 }
 
 // sample records that the peer's clock showed wall at some moment between from and to on our
@@ -68,6 +85,7 @@ func (c *clockBounds) sample(wall, from, to time.Duration) {
 		low = max(low, oldLow)
 		high = min(high, oldHigh)
 	default:
+		c.leave(oldLow, oldHigh, to)
 		c.jump(oldHigh, low, to)
 	}
 	c.low = low
@@ -169,6 +187,7 @@ type reading struct {
 //
 //   - The readings must have held at one moment. A clock that has just jumped does not count together with a
 //     reading from before that, which may be of a clock that was wrong then, or whose node has died.
+//     If its steps were small, it counts with bounds that cover them, since no reading may be newer than the last step.
 //   - A clock that is not on probation must bear the time out. So if all clocks jump ahead, or a lone one
 //     does, there is no time until the jump has lasted. Going on from the old time instead would set
 //     timers too early if the jump was a correction.
@@ -183,7 +202,27 @@ func (n *Node) wallTime(nodes []uint64) (low, high time.Duration, ok bool) {
 	if !ok {
 		low, high, ok = n.combine(appendIf(chosen[:0], readings, current), majority, now)
 	}
+	if !ok {
+		low, high, ok = n.combine(appendCovering(chosen[:0], readings, now), majority, now)
+	}
 	return low, high, ok
+}
+
+// appendCovering widens each reading to what its clock has shown since the oldest was taken. It leaves out those that have moved too far.
+func appendCovering(chosen, readings []reading, now time.Duration) []reading {
+	for _, r := range readings {
+		wide := r
+		for _, f := range r.clock.former {
+			if f.ends != 0 && now < f.ends+oldestReading {
+				wide.low = min(wide.low, now+f.low)
+				wide.high = max(wide.high, now+f.high)
+			}
+		}
+		if (wide.high-wide.low)-(r.high-r.low) <= maxDisagreement {
+			chosen = append(chosen, wide)
+		}
+	}
+	return chosen
 }
 
 // A gauge returns the offsets of a clock, if they are good enough.

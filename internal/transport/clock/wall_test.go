@@ -260,3 +260,20 @@ func (n *node) wallMillis(nodes []uint64) (earliest, latest int64, ok bool) {
 	low, high, ok := n.wallTime(nodes)
 	return low.Milliseconds(), (high + time.Millisecond - 1).Milliseconds(), ok
 }
+
+// No reading of the other clock is ever newer than the last step.
+func TestTwoClocksGiveATimeWhileTheyStepFasterThanARoundTrip(t *testing.T) {
+	for _, step := range []time.Duration{500 * time.Microsecond, 20 * time.Millisecond, 300 * time.Millisecond} {
+		r := newRig(tick)
+		r.nodes[3].mute = true
+		r.chat(time.Second)
+		for n := range 200 {
+			r.nodes[1].skew = time.Duration(n%2) * step
+			r.nodes[2].skew = r.nodes[1].skew
+			r.chat(tick)
+			earliest, _, ok := r.nodes[1].wallMillis(everyone)
+			require.True(t, ok, "steps of %v", step)
+			require.LessOrEqual(t, earliest, r.Wall().Add(step).UnixMilli())
+		}
+	}
+}
