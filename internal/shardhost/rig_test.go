@@ -21,6 +21,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shardhost/scheduler"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/transport/clock"
 )
 
 const (
@@ -174,6 +175,7 @@ func (r *rig) Store() *store.Store                    { return r.rows }
 func (r *rig) Now() int64                             { return r.clock.Wall().UnixMilli() }
 func (r *rig) Settled() bool                          { return true }
 func (*rig) HasTime() bool                            { return true }
+func (*rig) Clocks() *clock.Time                      { return nil }
 func (r *rig) WallOffset() int64                      { return 0 }
 func (r *rig) Pace() flow.Pace                        { return r.pace }
 func (r *rig) PauseAfter(time.Duration) time.Duration { return 0 }

@@ -10,6 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/transport/clock"
 )
 
 // A StateMachine is what a group replicates. All its methods run on its Env's loop.
@@ -55,6 +56,8 @@ type Env interface {
 	HasTime() bool
 	// WallOffset estimates that of a Stamp taken now.
 	WallOffset() int64
+	// Clocks returns what a quorum agreed on at the last tick, or nil.
+	Clocks() *clock.Time
 	// Pace says how a leader is to size its own work. It is zero until that is known.
 	Pace() flow.Pace
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.

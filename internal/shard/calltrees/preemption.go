@@ -18,7 +18,7 @@ import (
 // instance and cancel it.
 
 const (
-	// PreemptionTimeout is how long a preempting input waits for a shard that says nothing.
+	// PreemptionTimeout is how long a preempting input waits for a shard that says nothing, beyond what State.ForAnswer adds.
 	PreemptionTimeout = state.Second
 	// maxSilences keeps the silences of one wait after another from adding up. Once a call tree has waited out so
 	// many for its preempting inputs, a further question gets no time of its own.
@@ -27,8 +27,8 @@ const (
 
 // preemptionDeadline counts the time that a preempting input has spent behind others, so that their waits do not add
 // up.
-func (f *callTree) preemptionDeadline(in queued) int64 {
-	return max(in.At-in.Overdue, f.PreemptingSince) + PreemptionTimeout
+func (f *callTree) preemptionDeadline(in queued, timeout int64) int64 {
+	return max(in.At-in.Overdue, f.PreemptingSince) + timeout
 }
 
 // askedAt returns Unconfirmed.heard_at for a new question to a slot. One that has just been passed gets no more time.
@@ -58,7 +58,8 @@ func (ft *Table) mayPass(f *callTree, in *record.Input, preempting queued) bool 
 	if awaitsSignal {
 		return false
 	}
-	halfWay := heardAt + PreemptionTimeout/2
+	timeout := ft.ForAnswer(PreemptionTimeout)
+	halfWay := heardAt + timeout/2
 	if heardAt > f.PreemptingSince && f.Silences == 0 {
 		// The answers may have stopped because this shard was down itself. So it looks half-way, and the second half counts from that.
 		if !ft.giveUpAt(f, halfWay) {
@@ -69,7 +70,7 @@ func (ft *Table) mayPass(f *callTree, in *record.Input, preempting queued) bool 
 		}
 		halfWay = f.SilenceSeenAt
 	}
-	if !ft.giveUpAt(f, max(halfWay+PreemptionTimeout/2, f.preemptionDeadline(preempting))) {
+	if !ft.giveUpAt(f, max(halfWay+timeout/2, f.preemptionDeadline(preempting, timeout))) {
 		return false
 	}
 	f.SilentSlot = slot

@@ -210,7 +210,7 @@ func (ft *Table) serveAttempt(f *callTree, attempt queued) bool {
 		ft.take(f, attempt, false)
 	case !blocker.isOwed() && !f.isOld(attempt.Input) && blocker.sparesOtherItems(attempt.Input):
 		ft.stepAside(f, attempt, blocker)
-	case blocker.isOwed() && ft.giveUpAt(f, attempt.QueuedAt+attemptTimeout):
+	case blocker.isOwed() && ft.giveUpAt(f, attempt.QueuedAt+ft.ForAnswer(attemptTimeout)):
 		ft.drop(f, attempt)
 		ft.Taker.Decline(attempt.Input)
 		ft.Barriers.Remove(attempt.Causal.Barriers)

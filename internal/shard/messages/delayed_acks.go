@@ -115,7 +115,7 @@ func (mb *CorrelationBuffers) ackFor(b *buffer, update *record.SubscriptionUpdat
 	}
 	return &record.Ack{Owed: &record.Owed{
 		StoredAt: storedAt(oldest), Message: oldest.Message, Consumer: calltrees.ConsumerHash(b.name, b.correlationKey, consumer.ProcessId), AttemptSerial: consumer.AttemptSerial,
-		Stalled: consumer.AttemptTo != nil && mb.Meta.Passed > consumer.AttemptedAt+calltrees.PreemptionTimeout,
+		Stalled: consumer.AttemptTo != nil && mb.Meta.Passed > consumer.AttemptedAt+mb.ForAnswer(calltrees.PreemptionTimeout),
 	}}
 }
 

@@ -12,36 +12,38 @@ import (
 // The problem: an outage makes a timer late. The waits behind it must get the messages and signals that they would have got without that.
 //
 // The invariant: a timer counts from its due time, unless it could not have fired then even on a healthy shard, because it was set for
-// the past or a suspension held it. It then counts from just after its setting or the resumption.
+// the past or a suspension held it. It then counts from just after its setting or the resumption. A due time goes by the wall clocks,
+// and State.WhenWallsReached turns it into the cluster's time.
 //
 // A timer that is set by a late one, such as the next occurrence of a cycle, may be overdue only because of that delay. Its row of the kind
 // rows.AuxOverdue keeps the causal context that set it, behind the count of rollbacks.
 
 // delayedCausal returns what the row of an overdue timer keeps of the causal context that is setting it.
 func (tq *Queues) delayedCausal(inst *process.Instance, w *process.Wait) []byte {
-	if max(tq.Causal.From, inst.ResumedAt()) >= w.DueAt {
+	if max(tq.Causal.From, inst.ResumedAt()) >= tq.WhenWallsReached(w.DueAt) {
 		return nil
 	}
 	return tq.Encode(tq.Causal.Released().Record())
 }
 
-// countsFrom returns the time from which a timer counts.
+// countsFrom returns the time from which a timer counts if the wall clocks show the cluster's time. It never changes, so rows are listed by it.
 func (tq *Queues) countsFrom(inst *process.Instance, w *process.Wait) int64 {
-	return effectiveTime(inst, w, tq.overdueRow(inst, w))
+	return effectiveTime(inst, w, w.DueAt, tq.overdueRow(inst, w))
 }
 
-// effectiveTime is countsFrom for a caller that has the timer's row of the kind rows.AuxOverdue, or nil.
-func effectiveTime(inst *process.Instance, w *process.Wait, overdue []byte) int64 {
+// effectiveTime returns the time from which a timer counts. It is given the cluster's time at which that fell due, and its row of
+// the kind rows.AuxOverdue, or nil.
+func effectiveTime(inst *process.Instance, w *process.Wait, due int64, overdue []byte) int64 {
 	if len(overdue) <= 1 {
-		return max(w.DueAt, w.OpenedAt+1, inst.ResumedAt()+1)
+		return max(due, w.OpenedAt+1, inst.ResumedAt()+1)
 	}
-	return w.DueAt
+	return due
 }
 
 // causalOf returns the causal context of a timer that is about to fire. overdue is its row of the kind rows.AuxOverdue,
 // or nil.
 func (tq *Queues) causalOf(inst *process.Instance, w *process.Wait, overdue []byte) state.CausalContext {
-	c := tq.DueSince(effectiveTime(inst, w, overdue))
+	c := tq.DueSince(effectiveTime(inst, w, tq.WhenWallsReached(w.DueAt), overdue))
 	if len(overdue) > 1 {
 		c.History = state.CausalContextOf(rows.Parse[record.CausalContext](overdue[1:])).History
 	}

@@ -160,7 +160,8 @@ func (sc *Schedules) save(schedule *record.Schedule, notBefore int64) {
 	sc.Rows.Put(sc.scheduleKey(schedule.ProcessId), sc.Encode(schedule))
 }
 
-// fire starts an instance for a schedule's earliest due time, and moves the schedule on.
+// fire starts an instance for a schedule's earliest due time, and moves the schedule on. An overdue occurrence
+// gets a row that can fire at once. That is not before the row that has fired, so no batch's TimersFrom passes it.
 func (sc *Schedules) fire(timer rows.Key, definition uint64) {
 	m := sc.Models.Process(definition)
 	schedule := rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(m.ID))
@@ -171,7 +172,7 @@ func (sc *Schedules) fire(timer rows.Key, definition uint64) {
 	sc.Rows.Delete(timer)
 
 	i := sc.Instances.Blank(sc.Starts.AnySlot(), m)
-	sc.CausedBy(sc.DueSince(max(due.DueAt, schedule.LatestSince)), func() {
+	sc.CausedBy(sc.DueSince(max(sc.WhenWallsReached(due.DueAt), schedule.LatestSince)), func() {
 		sc.Starts.CreateWithoutRequest(i, sc.Runner.StartByTimer(i.Instance, definition, process.Cause{Time: sc.Meta.Now}, m.Elements[due.Element], due.DueAt))
 	})
 
@@ -181,14 +182,14 @@ func (sc *Schedules) fire(timer rows.Key, definition uint64) {
 	if !again {
 		schedule.Timers = schedule.Timers[1:]
 	}
-	sc.save(schedule, sc.Meta.Passed)
+	sc.save(schedule, sc.Timers.passedFor(definition))
 }
 
 // postpone moves a schedule's timer row a second ahead, out of the way of the other timers. The start
 // stays due.
 func (sc *Schedules) postpone(timer rows.Key, definition uint64) {
 	sc.Rows.Delete(timer)
-	sc.save(rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(sc.Models.Definition(definition).ProcessId)), sc.Meta.Passed+state.Second)
+	sc.save(rows.Load[record.Schedule](sc.Rows, sc.scheduleKey(sc.Models.Definition(definition).ProcessId)), sc.Timers.passedFor(definition)+state.Second)
 }
 
 // NextTimerStarts returns when each of the shard's timer start events is next due.

@@ -129,8 +129,24 @@ func (r *Reader) Query(body []byte, reply replica.Reply) {
 	req, err := api.DecodeRequest(body)
 	if err != nil {
 		sendAnswer(reply, api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query"))
+	} else if !r.Env.HasTime() && usesTime(req) {
+		reply(&wire.Reply{Status: wire.Reply_NOT_YET})
 	} else if !r.fetchesFirst(req, reply, nil) {
 		r.askAtOnce(req, reply)
+	}
+}
+
+// usesTime reports whether the answer to a read depends on the present time. The others are right without it, as after a blackout.
+func usesTime(req *api.Request) bool {
+	switch op := req.Op.(type) {
+	case *api.Request_GetMessage, *api.Request_ListMessages, *api.Request_GetDocument:
+		return true
+	case *api.Request_GetInstance:
+		return op.GetInstance.Brief
+	case *api.Request_Count:
+		return op.Count.TimerHours > 0 || op.Count.Statistics != nil
+	default:
+		return false
 	}
 }
 
