@@ -14,10 +14,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -131,9 +129,11 @@ func (c *Client) Close() (err error) {
 
 func (c *Client) write(ctx context.Context, id string, req *api.Request) (*api.Response, error) {
 	if id == "" {
-		if given := requestIDVariable(req); given != nil && (variables.HasLoneSurrogate(given) || json.Unmarshal(given, &id) != nil) {
-			return nil, invalid(fmt.Errorf("the variable %s must be a string of whole characters", variables.RequestID))
+		given, err := variables.RequestIDIn(variablesOf(req))
+		if err != nil {
+			return nil, invalid(err)
 		}
+		id = given
 	}
 	if id == "" {
 		id = c.idPrefix + strconv.FormatUint(c.idCount.Add(1), 36)
@@ -142,16 +142,14 @@ func (c *Client) write(ctx context.Context, id string, req *api.Request) (*api.R
 	return c.call(ctx, req, 0)
 }
 
-// requestIDVariable returns the JSON of the request id in a write's variables, or nil.
-func requestIDVariable(req *api.Request) []byte {
+// variablesOf returns nil for a write that has none.
+func variablesOf(req *api.Request) []byte {
 	message := req.ProtoReflect()
 	op := message.Get(message.WhichOneof(message.Descriptor().Oneofs().ByName("op"))).Message().Interface()
-	carrier, ok := op.(interface{ GetVariables() []byte })
-	if !ok || !bytes.Contains(carrier.GetVariables(), []byte(variables.RequestID)) {
-		return nil
+	if carrier, ok := op.(interface{ GetVariables() []byte }); ok {
+		return carrier.GetVariables()
 	}
-	doc, _ := variables.Normalize(carrier.GetVariables()) // The node explains what is wrong with them.
-	return variables.Get(doc, variables.RequestID)
+	return nil
 }
 
 // encodeRequest tells the node whether a start may be stored already, and that the client renews its own messages.

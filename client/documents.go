@@ -27,7 +27,8 @@ type Documents struct {
 	// Tenant is as in [WithTenant].
 	Tenant string
 
-	turn atomic.Uint32
+	turn       atomic.Uint32
+	idsInDoubt inDoubtSet
 }
 
 // A Document is the reference to a file, and can be the value of a variable.
@@ -115,7 +116,8 @@ func (d *Documents) call(ctx context.Context, method, path, requestID string, in
 	if len(d.URLs) == 0 {
 		return nil, invalid(errors.New("no URLs: give at least one node's, such as http://127.0.0.1:8080"))
 	}
-	inDoubt := false
+	inDoubt := requestID != "" && d.idsInDoubt.contains(ctx, requestID)
+	timeout := firstTimeout
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		req, err := http.NewRequestWithContext(ctx, method, d.URLs[int(d.turn.Add(1))%len(d.URLs)]+"/v2/documents"+path, nil)
 		if err != nil {
@@ -129,7 +131,7 @@ func (d *Documents) call(ctx context.Context, method, path, requestID string, in
 		if addBody != nil {
 			addBody(req)
 		}
-		body, failure := d.attempt(req, into)
+		body, failure := d.attempt(req, into, &timeout)
 		if failure == nil {
 			return body, nil
 		}
@@ -141,12 +143,19 @@ func (d *Documents) call(ctx context.Context, method, path, requestID string, in
 			case <-ctx.Done():
 			}
 		}
+		if inDoubt && requestID != "" {
+			d.idsInDoubt.add(requestID)
+		}
 		return nil, newError(&api.Request{RequestId: requestID}, failure, inDoubt, context.Cause(ctx))
 	}
 }
 
-func (d *Documents) attempt(req *http.Request, into any) (_ io.ReadCloser, failure *api.Response) {
-	resp, err := cmp.Or(d.HTTP, http.DefaultClient).Do(req)
+// attempt doubles the timeout if that has run out, so that a slow store gets its time in the end.
+func (d *Documents) attempt(req *http.Request, into any, timeout *time.Duration) (_ io.ReadCloser, failure *api.Response) {
+	resp, err := doUnlessSilent(cmp.Or(d.HTTP, http.DefaultClient), req, *timeout)
+	if errors.Is(err, errSilent) {
+		*timeout *= 2
+	}
 	if err != nil {
 		return nil, api.Failure(api.Code_UNKNOWN, "%v", err)
 	}

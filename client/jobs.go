@@ -113,6 +113,9 @@ type CompleteJobRequest struct {
 
 // Completion returns the request that completes the job with what a [Handler] has returned.
 func (j Job) Completion(result any) CompleteJobRequest {
+	if given, ok := result.(*CompleteJobRequest); ok && given != nil {
+		result = *given
+	}
 	request, ok := result.(CompleteJobRequest)
 	if !ok {
 		request.Variables = result
@@ -147,7 +150,7 @@ type FailJobRequest struct {
 
 // FailJob gives a job back.
 func (c *Client) FailJob(ctx context.Context, r FailJobRequest) error {
-	op := &api.FailJob{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, Retries: r.Retries, ErrorMessage: r.ErrorMessage, RetryBackOff: r.RetryBackOff.Milliseconds()}
+	op := &api.FailJob{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, Retries: r.Retries, ErrorMessage: api.ErrorMessage(r.ErrorMessage), RetryBackOff: r.RetryBackOff.Milliseconds()}
 	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_FailJob{FailJob: op}}, &op.Variables, r.Variables)
 	return err
 }
@@ -164,7 +167,7 @@ type ThrowErrorRequest struct {
 
 // ThrowError ends a job with a BPMN error.
 func (c *Client) ThrowError(ctx context.Context, r ThrowErrorRequest) error {
-	op := &api.ThrowError{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, ErrorCode: r.ErrorCode, ErrorMessage: r.ErrorMessage}
+	op := &api.ThrowError{JobKey: uint64(r.JobKey), LeaseToken: r.LeaseToken, ErrorCode: r.ErrorCode, ErrorMessage: api.ErrorMessage(r.ErrorMessage)}
 	_, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_ThrowError{ThrowError: op}}, &op.Variables, r.Variables)
 	return err
 }

@@ -85,6 +85,7 @@ func TestRepairsAndUserTasksCarryEveryField(t *testing.T) {
 		}))
 		requireRequests(t, engine.Seen(),
 			`request_id: "r" start {process_id: "p" start_before: "pack"}`,
+			`get_resource {key: 5 kind: ANY}`, // The gateway looks up its tenant.
 			`request_id: "r" delete_resource {resource_key: 5}`,
 			`request_id: "r" update_job {job_key: 5 timeout: 1000}`,
 			`request_id: "r" modify {instance_key: 5 terminate {element_instance_key: 6} terminate {element_id: "ship"}

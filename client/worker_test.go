@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -159,5 +160,19 @@ func TestWorkerReportsThatItCannotConnect(t *testing.T) {
 		first := <-reports
 		require.ErrorContains(t, first, "nowhere:26500")
 		require.ErrorContains(t, first, "connection refused")
+	})
+}
+
+func TestAReportTakesAPointerAndCutsALongError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := new(gatewaytest.Script)
+		c := oneNode(t, engine)
+		job := client.Job{Key: 1, Retries: 3}
+		require.NoError(t, c.Report(within(t, time.Minute), job, &client.CompleteJobRequest{Variables: map[string]bool{"booked": true}}, nil, 0))
+		require.NoError(t, c.Report(within(t, time.Minute), job, nil, errors.New(strings.Repeat("x", 20<<20)), 0))
+
+		seen := engine.Seen()
+		require.JSONEq(t, `{"booked":true}`, string(seen[0].GetCompleteJob().Variables))
+		require.EqualValues(t, 2, seen[1].GetFailJob().Retries)
 	})
 }

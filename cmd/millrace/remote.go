@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
@@ -124,6 +126,15 @@ func (r *remote) send(ctx context.Context, method, path string, body map[string]
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(body); err != nil {
 		return err
+	}
+	if isRandom := r.requestID != "" && !r.mayBeRepeat; isRandom {
+		raw, _ := json.Marshal(body["variables"]) // It has just been encoded.
+		given, err := variables.RequestIDIn(raw)
+		if err != nil {
+			return err
+		}
+		r.requestID = cmp.Or(given, r.requestID)
+		r.mayBeRepeat = given != ""
 	}
 	return r.do(ctx, remoteCall{method, path, "application/json", data.Bytes()}, reply)
 }

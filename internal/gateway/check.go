@@ -3,7 +3,6 @@ package gateway
 import (
 	"encoding/json"
 	"math"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -104,15 +103,4 @@ func (c *check) variables(field *[]byte) {
 // namesHalfACharacter leaves the values alone, since they are stored as they came.
 func namesHalfACharacter(doc []byte) bool {
 	return variables.HasLoneSurrogate(doc) && variables.HasLoneSurrogateOutside(doc, func(string, byte) bool { return true })
-}
-
-// truncate makes any text short and valid enough to be stored. Refusing it would leave a failed job
-// unreported.
-func truncate(message string) string {
-	message = strings.ToValidUTF8(message, "\uFFFD")
-	if len(message) <= MaxErrorMessage {
-		return message
-	}
-	const ellipsis = "…"
-	return strings.ToValidUTF8(message[:MaxErrorMessage-len(ellipsis)], "") + ellipsis
 }

@@ -22,7 +22,7 @@ func (c *check) verdict(v *api.TaskVerdict) {
 	if !v.Denied {
 		v.DeniedReason = ""
 	}
-	v.DeniedReason = truncate(v.DeniedReason)
+	v.DeniedReason = api.ErrorMessage(v.DeniedReason)
 	c.optional("assignee", v.GetAssignee())
 	if v.Corrections.SizeVT() == 0 {
 		v.Corrections = nil
