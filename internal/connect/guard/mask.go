@@ -28,7 +28,11 @@ func (u *Use) masked(text string, shortest int, spared []string) string {
 		}
 		return strings.Join(parts, spared[0])
 	}
-	for _, secret := range u.hidden {
+	hidden := u.hidden
+	if shortest < shortestMasked { // It is a message.
+		hidden = u.credentials
+	}
+	for _, secret := range hidden {
 		if len(secret) >= shortest {
 			text = strings.ReplaceAll(text, secret, mask)
 		}

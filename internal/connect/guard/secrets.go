@@ -52,24 +52,35 @@ type Use struct {
 	secrets Secrets
 	// hidden has the longest first, since one may contain another.
 	hidden []string
+	// credentials has those too, and the ones that variables hold in plain anyway.
+	credentials []string
 }
 
 // Use begins a use.
 func (s Secrets) Use() *Use { return &Use{secrets: s} }
 
 // Any reports whether there is anything to mask.
-func (u *Use) Any() bool { return len(u.hidden) > 0 }
+func (u *Use) Any() bool { return len(u.credentials) > 0 }
 
 // Hide has a value masked, in each spelling that a connector sends or an error may quote.
 func (u *Use) Hide(value string) {
+	u.hidden = withSpellings(u.hidden, value)
+	u.HideInMessages(value)
+}
+
+// HideInMessages is Hide for a credential that a variable holds in plain. Masking it in a result would only destroy data.
+func (u *Use) HideInMessages(value string) { u.credentials = withSpellings(u.credentials, value) }
+
+func withSpellings(hidden []string, value string) []string {
 	quoted := variables.AppendString(nil, []byte(value))
 	inPath := (&url.URL{Path: value}).EscapedPath()
 	for _, spelling := range []string{value, string(quoted[1 : len(quoted)-1]), url.QueryEscape(value), url.PathEscape(value), inPath} {
-		if spelling != "" && !slices.Contains(u.hidden, spelling) {
-			u.hidden = append(u.hidden, spelling)
+		if spelling != "" && !slices.Contains(hidden, spelling) {
+			hidden = append(hidden, spelling)
 		}
 	}
-	slices.SortFunc(u.hidden, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	slices.SortFunc(hidden, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	return hidden
 }
 
 // Fill replaces the marks in text that an author or an operator has written. It must never be given data.

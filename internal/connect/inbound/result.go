@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/connector"
@@ -54,9 +55,14 @@ func (d Document) Eval(e *feel.Expression) (feel.Value, error) {
 // Whole returns d.JSON.
 func (d Document) Whole() ([]byte, error) { return d.JSON, nil }
 
-// JSONOrText returns content as compact JSON if it is that, and otherwise as a string. It must be valid UTF-8.
-func JSONOrText(content []byte) (value []byte, isJSON bool) {
-	if compact, ok := variables.Compact(content); ok {
+// changedAsNumber matches a text, such as a tracking number, whose digits FEEL would expand or round.
+var changedAsNumber = regexp.MustCompile(`^-?([\d.]+[eE]|[\d.]{35})`)
+
+// JSONOrText returns content as compact JSON if it is that, and otherwise as a string. Unless its sender calls it JSON, it
+// also stays a string if it would change as a number. It must be valid UTF-8, and may begin with a byte order mark.
+func JSONOrText(content []byte, calledJSON bool) (value []byte, isJSON bool) {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	if compact, ok := variables.Compact(content); ok && (calledJSON || !changedAsNumber.Match(compact)) {
 		return compact, true
 	}
 	return variables.AppendString(nil, content), false

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -77,7 +78,7 @@ func (w *web) call(ctx context.Context, c *call) ([]byte, error) {
 func (w *web) exchange(ctx context.Context, c *call, in *httpInputs) ([]byte, error) {
 	req, err := w.request(ctx, c, in)
 	if err == nil {
-		err = w.authenticate(req, in.Authentication, c.secrets)
+		err = w.authenticate(req, in.Authentication, c)
 	}
 	if err != nil {
 		return nil, err
@@ -95,14 +96,15 @@ func (w *web) exchange(ctx context.Context, c *call, in *httpInputs) ([]byte, er
 		w.tokens.forget(in.Authentication)
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, w.maxBody+1))
+	content, isBroken := contentOf(resp, body)
 	switch {
 	case resp.StatusCode >= http.StatusBadRequest, slices.Contains(moved, resp.StatusCode) && in.FollowRedirects != "false":
 		if err != nil || int64(len(body)) > min(maxKeptError, w.maxBody) {
-			body = nil
+			content = nil
 		}
 		return nil, &fault{
 			Code: strconv.Itoa(resp.StatusCode), Message: fmt.Sprintf("%s %s answered %s", req.Method, req.URL.Host, resp.Status),
-			Variables: map[string]json.RawMessage{"response": responseOf(resp, body, in)}, retryAfter: retryAfter(resp, time.Now()),
+			Variables: map[string]json.RawMessage{"response": responseOf(resp, content, in)}, retryAfter: retryAfter(resp, time.Now()),
 		}
 	case err != nil:
 		return nil, fmt.Errorf("cannot read the reply of %s: %w", req.URL.Host, cmp.Or(context.Cause(ctx), err))
@@ -110,8 +112,21 @@ func (w *web) exchange(ctx context.Context, c *call, in *httpInputs) ([]byte, er
 		return nil, fmt.Errorf("the reply of %s has more than %d bytes: ask for less, or raise --max-body", req.URL.Host, w.maxBody)
 	case !utf8.Valid(body) && c.Result != connector.Result{}:
 		return nil, fmt.Errorf("the reply of %s is not UTF-8, so no variable can hold it: ask for JSON or text, or map no result", req.URL.Host)
+	case isBroken && c.Result != connector.Result{}:
+		return nil, fmt.Errorf("the reply of %s is said to be JSON, but is not valid or nests more than 100 levels deep: correct the service, or map no result", req.URL.Host)
 	}
-	return responseOf(resp, body, in), nil
+	return responseOf(resp, content, in), nil
+}
+
+// contentOf returns a reply's body as JSON, or nil if it has none. isBroken says that the body is not the JSON that its type names.
+func contentOf(resp *http.Response, body []byte) (content json.RawMessage, isBroken bool) {
+	if len(body) == 0 {
+		return nil, false
+	}
+	mediaType, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
+	calledJSON := mediaType == "application/json" || strings.HasSuffix(mediaType, "+json")
+	content, isJSON := inbound.JSONOrText(bytes.ToValidUTF8(body, []byte("\uFFFD")), calledJSON)
+	return content, calledJSON && !isJSON
 }
 
 // withTimeouts limits the time to get a connection, and from then on the time until the whole reply has come.
@@ -179,17 +194,13 @@ func (c *call) checkRedirect(next *http.Request, earlier []*http.Request) error 
 	return nil
 }
 
-func responseOf(resp *http.Response, body []byte, in *httpInputs) []byte {
+func responseOf(resp *http.Response, content json.RawMessage, in *httpInputs) []byte {
 	headers := map[string]any{}
 	for name, values := range resp.Header {
 		headers[strings.ToLower(name)] = strings.Join(values, ", ")
 	}
 	if cookies := resp.Header["Set-Cookie"]; cookies != nil && in.GroupSetCookieHeaders == "true" {
 		headers["set-cookie"] = cookies
-	}
-	var content json.RawMessage
-	if len(body) > 0 {
-		content, _ = inbound.JSONOrText(bytes.ToValidUTF8(bytes.TrimPrefix(body, []byte("\uFEFF")), []byte("\uFFFD")))
 	}
 	return inbound.JSON(map[string]any{"status": resp.StatusCode, "reason": http.StatusText(resp.StatusCode), "headers": headers, "body": content})
 }

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
@@ -25,15 +26,20 @@ type authentication struct {
 	OAuthTokenEndpoint, ClientID, ClientSecret, Audience, Scopes, ClientAuthentication guard.Word
 }
 
-// authenticate hides each credential, also one that is no secret to the model.
-func (w *web) authenticate(req *http.Request, a authentication, secrets *guard.Use) error {
-	for _, credential := range []guard.Word{a.Password, a.Token, a.Value, a.ClientSecret} {
-		secrets.Hide(string(credential))
+// authenticate hides each credential, also one that is no secret to the model. One that is a variable may come back in a result.
+func (w *web) authenticate(req *http.Request, a authentication, c *call) error {
+	secrets := c.secrets
+	for field, credential := range map[string]guard.Word{"password": a.Password, "token": a.Token, "value": a.Value, "clientSecret": a.ClientSecret} {
+		if c.Inputs["authentication."+field].Outline.Variable != "" {
+			secrets.HideInMessages(string(credential))
+		} else {
+			secrets.Hide(string(credential))
+		}
 	}
 	switch strings.ToLower(string(a.Type)) {
 	case "", "noauth":
 		if password, inURL := req.URL.User.Password(); inURL {
-			return w.authenticate(req, authentication{Type: "basic", Username: guard.Word(req.URL.User.Username()), Password: guard.Word(password)}, secrets)
+			return w.authenticate(req, authentication{Type: "basic", Username: guard.Word(req.URL.User.Username()), Password: guard.Word(password)}, c)
 		}
 	case "basic":
 		req.SetBasicAuth(string(a.Username), string(a.Password))
@@ -85,7 +91,8 @@ func (t *tokens) get(ctx context.Context, a authentication) (string, error) {
 	}
 	token, err := flow.Token(context.WithValue(ctx, oauth2.HTTPClient, t.client))
 	if refusal, ok := err.(*oauth2.RetrieveError); ok { // Its text has the reply, which may repeat the request.
-		return "", fmt.Errorf("the token endpoint answered %s %s", refusal.Response.Status, refusal.ErrorCode)
+		message := fmt.Sprintf("the token endpoint answered %s %s", refusal.Response.Status, refusal.ErrorCode)
+		return "", &fault{Message: message, retryAfter: retryAfter(refusal.Response, time.Now())}
 	}
 	if err != nil {
 		return "", fmt.Errorf("cannot get a token: %w", err)
