@@ -18,7 +18,7 @@ type StateMachine interface {
 	// Apply runs the commands of one committed entry. If this replica proposed the entry, replies has
 	// one element for each command. Otherwise it is empty.
 	Apply(at Stamp, commands [][]byte, replies []Reply)
-	// Query answers a READ, a FIRST_ANSWER or a LEASE. It is only called between Lead and Follow,
+	// Query answers a READ, a FIRST_ANSWER, QUOTAS or a LEASE. It is only called between Lead and Follow,
 	// and only once all that was acknowledged before it has been applied.
 	Query(call *wire.Call, reply Reply)
 	// Lead says that this replica leads, and has applied all entries of earlier leaders.

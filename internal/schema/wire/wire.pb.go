@@ -48,6 +48,8 @@ const (
 	Call_OVERRIDE Call_Kind = 140
 	// The body is a Gather, which the leader's node answers for several shards.
 	Call_GATHER Call_Kind = 141
+	// The body is a QuotaReports, for the shard that has its tenants' ledgers.
+	Call_QUOTAS Call_Kind = 142
 )
 
 // Enum value maps for Call_Kind.
@@ -63,6 +65,7 @@ var (
 		90:  "FIRST_ANSWER",
 		140: "OVERRIDE",
 		141: "GATHER",
+		142: "QUOTAS",
 	}
 	Call_Kind_value = map[string]int32{
 		"WRITE":         0,
@@ -75,6 +78,7 @@ var (
 		"FIRST_ANSWER":  90,
 		"OVERRIDE":      140,
 		"GATHER":        141,
+		"QUOTAS":        142,
 	}
 )
 
@@ -217,7 +221,7 @@ func (x Succession_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Succession_Step.Descriptor instead.
 func (Succession_Step) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // These are the values of recovery.Purpose.
@@ -273,7 +277,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Arbitration_Purpose int32
@@ -325,7 +329,7 @@ func (x Arbitration_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Arbitration_Purpose.Descriptor instead.
 func (Arbitration_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type MoveProgress_Stage int32
@@ -379,7 +383,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Greeting_Kind int32
@@ -435,7 +439,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -666,7 +670,9 @@ type Reply struct {
 	NextPriority int32      `protobuf:"zigzag32,30,opt,name=next_priority,json=nextPriority,proto3" json:"next_priority,omitempty"`
 	Allowance    *Allowance `protobuf:"bytes,32,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// With more, for a LEASE: several fairness keys wait at the next priority.
-	Contended     bool `protobuf:"varint,33,opt,name=contended,proto3" json:"contended,omitempty"`
+	Contended bool `protobuf:"varint,33,opt,name=contended,proto3" json:"contended,omitempty"`
+	// Answers QUOTAS, in the order of the reports.
+	Quotas        []*QuotaAnswer `protobuf:"bytes,142,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +847,327 @@ func (x *Reply) GetContended() bool {
 	return false
 }
 
+func (x *Reply) GetQuotas() []*QuotaAnswer {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+type QuotaReports struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slots of the shard that reports.
+	FirstSlot     uint32         `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot      uint32         `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	Tenants       []*QuotaReport `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaReports) Reset() {
+	*x = QuotaReports{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaReports) ProtoMessage() {}
+
+func (x *QuotaReports) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaReports.ProtoReflect.Descriptor instead.
+func (*QuotaReports) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QuotaReports) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *QuotaReports) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *QuotaReports) GetTenants() []*QuotaReport {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type QuotaReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// It is missing while the shard cannot count.
+	StoredBytes *int64 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
+	// The tenant's stored bytes in the whole cluster, as the shard's node last heard of them.
+	KnownTotal    int64       `protobuf:"varint,3,opt,name=known_total,json=knownTotal,proto3" json:"known_total,omitempty"`
+	Starts        *QuotaTrade `protobuf:"bytes,4,opt,name=starts,proto3" json:"starts,omitempty"`
+	SearchMillis  *QuotaTrade `protobuf:"bytes,5,opt,name=search_millis,json=searchMillis,proto3" json:"search_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaReport) Reset() {
+	*x = QuotaReport{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaReport) ProtoMessage() {}
+
+func (x *QuotaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaReport.ProtoReflect.Descriptor instead.
+func (*QuotaReport) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QuotaReport) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *QuotaReport) GetStoredBytes() int64 {
+	if x != nil && x.StoredBytes != nil {
+		return *x.StoredBytes
+	}
+	return 0
+}
+
+func (x *QuotaReport) GetKnownTotal() int64 {
+	if x != nil {
+		return x.KnownTotal
+	}
+	return 0
+}
+
+func (x *QuotaReport) GetStarts() *QuotaTrade {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *QuotaReport) GetSearchMillis() *QuotaTrade {
+	if x != nil {
+		return x.SearchMillis
+	}
+	return nil
+}
+
+// What a shard has left of its share of a rate, and what it wants beyond that share.
+type QuotaTrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Left  float64                `protobuf:"fixed64,1,opt,name=left,proto3" json:"left,omitempty"`
+	Wants float64                `protobuf:"fixed64,2,opt,name=wants,proto3" json:"wants,omitempty"`
+	// The most that the ledger may keep.
+	Most          float64 `protobuf:"fixed64,3,opt,name=most,proto3" json:"most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaTrade) Reset() {
+	*x = QuotaTrade{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaTrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaTrade) ProtoMessage() {}
+
+func (x *QuotaTrade) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaTrade.ProtoReflect.Descriptor instead.
+func (*QuotaTrade) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuotaTrade) GetLeft() float64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *QuotaTrade) GetWants() float64 {
+	if x != nil {
+		return x.Wants
+	}
+	return 0
+}
+
+func (x *QuotaTrade) GetMost() float64 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+type QuotaAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoredBytes   int64                  `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Starts        *QuotaLoan             `protobuf:"bytes,2,opt,name=starts,proto3" json:"starts,omitempty"`
+	SearchMillis  *QuotaLoan             `protobuf:"bytes,3,opt,name=search_millis,json=searchMillis,proto3" json:"search_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaAnswer) Reset() {
+	*x = QuotaAnswer{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaAnswer) ProtoMessage() {}
+
+func (x *QuotaAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaAnswer.ProtoReflect.Descriptor instead.
+func (*QuotaAnswer) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QuotaAnswer) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *QuotaAnswer) GetStarts() *QuotaLoan {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *QuotaAnswer) GetSearchMillis() *QuotaLoan {
+	if x != nil {
+		return x.SearchMillis
+	}
+	return nil
+}
+
+type QuotaLoan struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Granted float64                `protobuf:"fixed64,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	// Some shard has lately wanted more than its share.
+	Wanted        bool `protobuf:"varint,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaLoan) Reset() {
+	*x = QuotaLoan{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaLoan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaLoan) ProtoMessage() {}
+
+func (x *QuotaLoan) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaLoan.ProtoReflect.Descriptor instead.
+func (*QuotaLoan) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QuotaLoan) GetGranted() float64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
+func (x *QuotaLoan) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
+	}
+	return false
+}
+
 // Timing says where a write spent its time on the leader's node, in microseconds.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -856,7 +1183,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1195,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1208,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Timing) GetTotal() uint32 {
@@ -932,7 +1259,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1271,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1284,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lease) GetActivate() *api.ActivateJobs {
@@ -1040,7 +1367,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1379,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1392,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Permit) GetType() string {
@@ -1119,7 +1446,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1458,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1471,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Allowance) GetGranted() uint32 {
@@ -1196,7 +1523,7 @@ type PassedLeases struct {
 
 func (x *PassedLeases) Reset() {
 	*x = PassedLeases{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1535,7 @@ func (x *PassedLeases) String() string {
 func (*PassedLeases) ProtoMessage() {}
 
 func (x *PassedLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1548,7 @@ func (x *PassedLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases.ProtoReflect.Descriptor instead.
 func (*PassedLeases) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PassedLeases) GetLeases() []*PassedLeases_Lease {
@@ -1267,7 +1594,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1606,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1619,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Succession) GetStep() Succession_Step {
@@ -1373,7 +1700,7 @@ type Gather struct {
 
 func (x *Gather) Reset() {
 	*x = Gather{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1712,7 @@ func (x *Gather) String() string {
 func (*Gather) ProtoMessage() {}
 
 func (x *Gather) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1725,7 @@ func (x *Gather) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gather.ProtoReflect.Descriptor instead.
 func (*Gather) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Gather) GetRequest() *api.Request {
@@ -1462,7 +1789,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1801,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1814,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -1683,7 +2010,7 @@ type Arbitration struct {
 
 func (x *Arbitration) Reset() {
 	*x = Arbitration{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +2022,7 @@ func (x *Arbitration) String() string {
 func (*Arbitration) ProtoMessage() {}
 
 func (x *Arbitration) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +2035,7 @@ func (x *Arbitration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration.ProtoReflect.Descriptor instead.
 func (*Arbitration) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arbitration) GetGroup() uint64 {
@@ -1791,7 +2118,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2130,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2143,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -1943,7 +2270,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2282,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2295,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -2037,7 +2364,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2376,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2389,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -2102,7 +2429,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2441,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2454,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -2209,7 +2536,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2548,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2561,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -2323,7 +2650,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2662,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2675,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -2515,7 +2842,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2854,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2867,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -2623,7 +2950,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2962,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2975,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -2670,7 +2997,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +3009,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +3022,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Workers) GetJobType() string {
@@ -2736,7 +3063,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +3075,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +3088,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Supply) GetJobType() string {
@@ -2828,7 +3155,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3167,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3180,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -2935,7 +3262,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3274,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3287,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Speed) GetAnswer() bool {
@@ -3005,7 +3332,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3344,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3357,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -3081,7 +3408,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3420,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3433,7 @@ func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedLeases_Lease.ProtoReflect.Descriptor instead.
 func (*PassedLeases_Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *PassedLeases_Lease) GetType() string {
@@ -3192,7 +3519,7 @@ type Arbitration_Note struct {
 
 func (x *Arbitration_Note) Reset() {
 	*x = Arbitration_Note{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3531,7 @@ func (x *Arbitration_Note) String() string {
 func (*Arbitration_Note) ProtoMessage() {}
 
 func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3544,7 @@ func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration_Note.ProtoReflect.Descriptor instead.
 func (*Arbitration_Note) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Arbitration_Note) GetTerm() uint64 {
@@ -3262,7 +3589,7 @@ type Arbitration_Testimony struct {
 
 func (x *Arbitration_Testimony) Reset() {
 	*x = Arbitration_Testimony{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3601,7 @@ func (x *Arbitration_Testimony) String() string {
 func (*Arbitration_Testimony) ProtoMessage() {}
 
 func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3614,7 @@ func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arbitration_Testimony.ProtoReflect.Descriptor instead.
 func (*Arbitration_Testimony) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 1}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *Arbitration_Testimony) GetNote() *Arbitration_Note {
@@ -3329,7 +3656,7 @@ var File_millrace_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xeb\x03\n" +
+	"\x1bmillrace/wire/v1/wire.proto\x12\x10millrace.wire.v1\x1a\x1fmillrace/record/v1/backup.proto\x1a millrace/record/v1/catalog.proto\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xf8\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12/\n" +
@@ -3343,7 +3670,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\tasked_ids\x18\n" +
 	" \x03(\x04R\baskedIds\x12'\n" +
 	"\x0fasked_sequences\x18\v \x03(\x04R\x0easkedSequences\x12,\n" +
-	"\x12takes_direct_reply\x18\f \x01(\bR\x10takesDirectReply\"\x89\x01\n" +
+	"\x12takes_direct_reply\x18\f \x01(\bR\x10takesDirectReply\"\x96\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
@@ -3354,10 +3681,11 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
 	"\bOVERRIDE\x10\x8c\x01\x12\v\n" +
-	"\x06GATHER\x10\x8d\x01\"7\n" +
+	"\x06GATHER\x10\x8d\x01\x12\v\n" +
+	"\x06QUOTAS\x10\x8e\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xb5\x06\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xed\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -3379,7 +3707,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\x12#\n" +
 	"\rnext_priority\x18\x1e \x01(\x11R\fnextPriority\x129\n" +
 	"\tallowance\x18  \x01(\v2\x1b.millrace.wire.v1.AllowanceR\tallowance\x12\x1c\n" +
-	"\tcontended\x18! \x01(\bR\tcontended\"i\n" +
+	"\tcontended\x18! \x01(\bR\tcontended\x126\n" +
+	"\x06quotas\x18\x8e\x01 \x03(\v2\x1d.millrace.wire.v1.QuotaAnswerR\x06quotas\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3389,7 +3718,32 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\vNEEDS_MODEL\x10\x03\x12\f\n" +
 	"\bIN_DOUBT\x10\x04\x12\v\n" +
 	"\aNOT_YET\x10\x05\x12\t\n" +
-	"\x05MOVED\x10FJ\x04\b\x1f\x10 \"L\n" +
+	"\x05MOVED\x10FJ\x04\b\x1f\x10 \"\x83\x01\n" +
+	"\fQuotaReports\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x127\n" +
+	"\atenants\x18\x03 \x03(\v2\x1d.millrace.wire.v1.QuotaReportR\atenants\"\xf8\x01\n" +
+	"\vQuotaReport\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12&\n" +
+	"\fstored_bytes\x18\x02 \x01(\x03H\x00R\vstoredBytes\x88\x01\x01\x12\x1f\n" +
+	"\vknown_total\x18\x03 \x01(\x03R\n" +
+	"knownTotal\x124\n" +
+	"\x06starts\x18\x04 \x01(\v2\x1c.millrace.wire.v1.QuotaTradeR\x06starts\x12A\n" +
+	"\rsearch_millis\x18\x05 \x01(\v2\x1c.millrace.wire.v1.QuotaTradeR\fsearchMillisB\x0f\n" +
+	"\r_stored_bytes\"J\n" +
+	"\n" +
+	"QuotaTrade\x12\x12\n" +
+	"\x04left\x18\x01 \x01(\x01R\x04left\x12\x14\n" +
+	"\x05wants\x18\x02 \x01(\x01R\x05wants\x12\x12\n" +
+	"\x04most\x18\x03 \x01(\x01R\x04most\"\xa7\x01\n" +
+	"\vQuotaAnswer\x12!\n" +
+	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x123\n" +
+	"\x06starts\x18\x02 \x01(\v2\x1b.millrace.wire.v1.QuotaLoanR\x06starts\x12@\n" +
+	"\rsearch_millis\x18\x03 \x01(\v2\x1b.millrace.wire.v1.QuotaLoanR\fsearchMillis\"=\n" +
+	"\tQuotaLoan\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\x01R\agranted\x12\x16\n" +
+	"\x06wanted\x18\x02 \x01(\bR\x06wanted\"L\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
@@ -3666,7 +4020,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),                // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),             // 1: millrace.wire.v1.Reply.Status
@@ -3678,80 +4032,91 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Call)(nil),                  // 7: millrace.wire.v1.Call
 	(*Finding)(nil),               // 8: millrace.wire.v1.Finding
 	(*Reply)(nil),                 // 9: millrace.wire.v1.Reply
-	(*Timing)(nil),                // 10: millrace.wire.v1.Timing
-	(*Lease)(nil),                 // 11: millrace.wire.v1.Lease
-	(*Permit)(nil),                // 12: millrace.wire.v1.Permit
-	(*Allowance)(nil),             // 13: millrace.wire.v1.Allowance
-	(*PassedLeases)(nil),          // 14: millrace.wire.v1.PassedLeases
-	(*Succession)(nil),            // 15: millrace.wire.v1.Succession
-	(*Gather)(nil),                // 16: millrace.wire.v1.Gather
-	(*Probe)(nil),                 // 17: millrace.wire.v1.Probe
-	(*Arbitration)(nil),           // 18: millrace.wire.v1.Arbitration
-	(*Chunk)(nil),                 // 19: millrace.wire.v1.Chunk
-	(*LogStream)(nil),             // 20: millrace.wire.v1.LogStream
-	(*Entry)(nil),                 // 21: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),          // 22: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),            // 23: millrace.wire.v1.Comparison
-	(*Gossip)(nil),                // 24: millrace.wire.v1.Gossip
-	(*Greeting)(nil),              // 25: millrace.wire.v1.Greeting
-	(*Demand)(nil),                // 26: millrace.wire.v1.Demand
-	(*Workers)(nil),               // 27: millrace.wire.v1.Workers
-	(*Supply)(nil),                // 28: millrace.wire.v1.Supply
-	(*Report)(nil),                // 29: millrace.wire.v1.Report
-	(*Speed)(nil),                 // 30: millrace.wire.v1.Speed
-	(*Leadership)(nil),            // 31: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),    // 32: millrace.wire.v1.PassedLeases.Lease
-	(*Arbitration_Note)(nil),      // 33: millrace.wire.v1.Arbitration.Note
-	(*Arbitration_Testimony)(nil), // 34: millrace.wire.v1.Arbitration.Testimony
-	(*api.Response)(nil),          // 35: millrace.v1.Response
-	(*record.ControlEntry)(nil),   // 36: millrace.record.v1.ControlEntry
-	(*record.Ack)(nil),            // 37: millrace.record.v1.Ack
-	(*api.ActivateJobs)(nil),      // 38: millrace.v1.ActivateJobs
-	(*api.Request)(nil),           // 39: millrace.v1.Request
-	(*record.Change)(nil),         // 40: millrace.record.v1.Change
-	(*record.Member)(nil),         // 41: millrace.record.v1.Member
-	(*api.Activity)(nil),          // 42: millrace.v1.Activity
-	(*api.JobQueue)(nil),          // 43: millrace.v1.JobQueue
-	(*api.StoreCheck)(nil),        // 44: millrace.v1.StoreCheck
+	(*QuotaReports)(nil),          // 10: millrace.wire.v1.QuotaReports
+	(*QuotaReport)(nil),           // 11: millrace.wire.v1.QuotaReport
+	(*QuotaTrade)(nil),            // 12: millrace.wire.v1.QuotaTrade
+	(*QuotaAnswer)(nil),           // 13: millrace.wire.v1.QuotaAnswer
+	(*QuotaLoan)(nil),             // 14: millrace.wire.v1.QuotaLoan
+	(*Timing)(nil),                // 15: millrace.wire.v1.Timing
+	(*Lease)(nil),                 // 16: millrace.wire.v1.Lease
+	(*Permit)(nil),                // 17: millrace.wire.v1.Permit
+	(*Allowance)(nil),             // 18: millrace.wire.v1.Allowance
+	(*PassedLeases)(nil),          // 19: millrace.wire.v1.PassedLeases
+	(*Succession)(nil),            // 20: millrace.wire.v1.Succession
+	(*Gather)(nil),                // 21: millrace.wire.v1.Gather
+	(*Probe)(nil),                 // 22: millrace.wire.v1.Probe
+	(*Arbitration)(nil),           // 23: millrace.wire.v1.Arbitration
+	(*Chunk)(nil),                 // 24: millrace.wire.v1.Chunk
+	(*LogStream)(nil),             // 25: millrace.wire.v1.LogStream
+	(*Entry)(nil),                 // 26: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),          // 27: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),            // 28: millrace.wire.v1.Comparison
+	(*Gossip)(nil),                // 29: millrace.wire.v1.Gossip
+	(*Greeting)(nil),              // 30: millrace.wire.v1.Greeting
+	(*Demand)(nil),                // 31: millrace.wire.v1.Demand
+	(*Workers)(nil),               // 32: millrace.wire.v1.Workers
+	(*Supply)(nil),                // 33: millrace.wire.v1.Supply
+	(*Report)(nil),                // 34: millrace.wire.v1.Report
+	(*Speed)(nil),                 // 35: millrace.wire.v1.Speed
+	(*Leadership)(nil),            // 36: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),    // 37: millrace.wire.v1.PassedLeases.Lease
+	(*Arbitration_Note)(nil),      // 38: millrace.wire.v1.Arbitration.Note
+	(*Arbitration_Testimony)(nil), // 39: millrace.wire.v1.Arbitration.Testimony
+	(*api.Response)(nil),          // 40: millrace.v1.Response
+	(*record.ControlEntry)(nil),   // 41: millrace.record.v1.ControlEntry
+	(*record.Ack)(nil),            // 42: millrace.record.v1.Ack
+	(*api.ActivateJobs)(nil),      // 43: millrace.v1.ActivateJobs
+	(*api.Request)(nil),           // 44: millrace.v1.Request
+	(*record.Change)(nil),         // 45: millrace.record.v1.Change
+	(*record.Member)(nil),         // 46: millrace.record.v1.Member
+	(*api.Activity)(nil),          // 47: millrace.v1.Activity
+	(*api.JobQueue)(nil),          // 48: millrace.v1.JobQueue
+	(*api.StoreCheck)(nil),        // 49: millrace.v1.StoreCheck
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	35, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	36, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	37, // 4: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
+	40, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	41, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	42, // 4: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
 	8,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
-	10, // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	13, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
-	38, // 8: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	12, // 9: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
-	32, // 10: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	2,  // 11: millrace.wire.v1.Succession.step:type_name -> millrace.wire.v1.Succession.Step
-	14, // 12: millrace.wire.v1.Succession.passed:type_name -> millrace.wire.v1.PassedLeases
-	39, // 13: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	3,  // 14: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	4,  // 15: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
-	33, // 16: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
-	34, // 17: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
-	21, // 18: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	5,  // 19: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	40, // 20: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	6,  // 21: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	41, // 22: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	24, // 23: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	41, // 24: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
-	27, // 25: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	31, // 26: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	42, // 27: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	43, // 28: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	30, // 29: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	44, // 30: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
-	33, // 31: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
+	18, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
+	13, // 8: millrace.wire.v1.Reply.quotas:type_name -> millrace.wire.v1.QuotaAnswer
+	11, // 9: millrace.wire.v1.QuotaReports.tenants:type_name -> millrace.wire.v1.QuotaReport
+	12, // 10: millrace.wire.v1.QuotaReport.starts:type_name -> millrace.wire.v1.QuotaTrade
+	12, // 11: millrace.wire.v1.QuotaReport.search_millis:type_name -> millrace.wire.v1.QuotaTrade
+	14, // 12: millrace.wire.v1.QuotaAnswer.starts:type_name -> millrace.wire.v1.QuotaLoan
+	14, // 13: millrace.wire.v1.QuotaAnswer.search_millis:type_name -> millrace.wire.v1.QuotaLoan
+	43, // 14: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	17, // 15: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
+	37, // 16: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	2,  // 17: millrace.wire.v1.Succession.step:type_name -> millrace.wire.v1.Succession.Step
+	19, // 18: millrace.wire.v1.Succession.passed:type_name -> millrace.wire.v1.PassedLeases
+	44, // 19: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	3,  // 20: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	4,  // 21: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
+	38, // 22: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
+	39, // 23: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
+	26, // 24: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	5,  // 25: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	45, // 26: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	6,  // 27: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	46, // 28: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	29, // 29: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	46, // 30: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
+	32, // 31: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	36, // 32: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	47, // 33: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	48, // 34: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	35, // 35: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	49, // 36: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
+	38, // 37: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -3760,13 +4125,14 @@ func file_millrace_wire_v1_wire_proto_init() {
 		return
 	}
 	file_millrace_wire_v1_wire_proto_msgTypes[4].OneofWrappers = []any{}
+	file_millrace_wire_v1_wire_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,8 +1,8 @@
 // Package quota holds tenants to their quotas, and counts what each of them uses.
 //
-// A quota is for the whole cluster, and each shard's leader enforces the share of its slots, without asking any other.
-// That is fair because a hash spreads a tenant's starts evenly over the slots. Nothing here is logged, so no
-// guarantee of safety depends on it.
+// A quota is for the whole cluster, but a shard's leader judges each request without asking any other. It has the share of
+// its slots for certain. A few times a second it reports to the tenant's ledger, which adds up the stored bytes, and lends
+// to one shard what the others have left of a rate. Nothing here is logged, so no guarantee of safety depends on it.
 package quota
 
 import (
@@ -13,7 +13,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shardhost/term"
 )
 
@@ -23,9 +22,11 @@ const (
 	startBurst, extraStarts = time.Second, 10
 	// searchBurst is as much for searches.
 	searchBurst = 10 * time.Second
-	// Stored bytes are counted every enforceEvery while some tenant has a quota of them, and otherwise only for the metrics.
-	enforceEvery, reportEvery = 500 * time.Millisecond, 5 * time.Second
+	// countEvery is how often stored bytes are counted for the metrics, if no quota needs them sooner.
+	countEvery = 5 * time.Second
 )
+
+const stillCounting flow.Refusal = "it is still counting the tenant's stored bytes"
 
 // An Enforcer belongs to one replica's apply loop, except for AdmitStart.
 type Enforcer struct {
@@ -35,66 +36,72 @@ type Enforcer struct {
 	// accounts has one for each of tenants. It is nil while there is only the default one, without a quota.
 	accounts atomic.Pointer[map[string]*account]
 	tenants  []*api.Tenant
-	// countedAt is when the stored bytes were last counted, if isCounted.
-	countedAt time.Duration
-	isCounted bool
+	// The next count of stored bytes is due at countAt, and the next report at reportAt.
+	countAt, reportAt time.Duration
 	// limitsBytes says that some tenant has a quota of stored bytes.
 	limitsBytes bool
+	// ledgers has those of the tenants whose ids are in this shard's slots.
+	ledgers map[string]*ledger
+	// term counts the terms that have ended.
+	term uint64
 }
 
 // An account is one tenant's on one shard.
 type account struct {
-	quota *api.Quota
-	use   *Use
-	// share is the shard's part of the quota.
-	share float64
-	// starts belongs to the control loop.
-	starts, searches bucket
+	tenant string
+	quota  *api.Quota
+	use    *Use
+
+	starts, searches *bucket
 	isFull           atomic.Bool
+	// isUnknown is set while neither the shard nor its node knows anything of the stored bytes, as on a node that has just joined.
+	isUnknown  atomic.Bool
+	isAnswered bool
+	// includedBytes is this shard's part of Use.knownTotal, as of includedAt. It is nil if that is unknown.
+	includedBytes *int64
+	includedAt    time.Duration
 
 	tooManyStarts, tooManyBytes, tooManySearches flow.Refusal
 }
 
-// A bucket is a token bucket, as the time at which all that was taken from it will have been made up for.
-type bucket struct{ fullAt time.Duration }
-
-func (b *bucket) take(worth, now time.Duration) { b.fullAt = max(b.fullAt, now) + worth }
-
-func (b *bucket) isEmpty(burst, now time.Duration) bool { return b.fullAt-now >= burst }
+// Open adopts what the node knows, for the starts that reach a new shard before its first Tick.
+func (e *Enforcer) Open() { e.follow(e.Replica.Node.Tenants()) }
 
 // Tick follows the catalog and the index. A leader calls it from the beginning of its term.
 func (e *Enforcer) Tick(now time.Duration) {
 	if tenants := e.Replica.Node.Tenants(); !slices.Equal(tenants, e.tenants) {
 		e.follow(tenants)
 	}
-	if since := now - e.countedAt; e.isCounted && since < reportEvery && (since < enforceEvery || !e.limitsBytes) {
+	if now < e.reportAt {
 		return
 	}
-	stored := e.Replica.View.StoredBytes()
-	if stored == nil {
-		return
+	e.reportAt = now + e.reportInterval()
+	var stored map[string]int64
+	if e.limitsBytes || now >= e.countAt {
+		stored = e.Replica.View.StoredBytes()
 	}
-	e.countedAt = now
-	e.isCounted = true
-	e.Usage.stored.Store(e.Replica.ID, stored)
-	for _, t := range e.tenants {
-		if limit := t.Quota.GetStoredBytes(); limit > 0 {
-			a := e.accountOf(t.Id)
-			a.isFull.Store(float64(stored[t.Id]) >= float64(limit)*a.share)
-		}
+	if stored != nil {
+		e.countAt = now + countEvery
+		e.Usage.stored.Store(e.Replica.ID, stored)
+	}
+	if e.InUse() {
+		e.report(stored, now)
 	}
 }
 
 // End is called at the end of a term.
 func (e *Enforcer) End() {
-	e.isCounted = false
+	e.term++
+	e.tenants = nil
+	e.ledgers = nil
 	e.Usage.stored.Delete(e.Replica.ID)
 }
 
 // follow keeps the accounts whose quotas have not changed.
 func (e *Enforcer) follow(tenants []*api.Tenant) {
 	e.tenants = tenants
-	e.isCounted = false
+	e.countAt = 0
+	e.reportAt = 0
 	e.limitsBytes = false
 	if len(tenants) == 1 && tenants[0].Quota.LimitsNothing() {
 		e.accounts.Store(nil)
@@ -106,6 +113,11 @@ func (e *Enforcer) follow(tenants []*api.Tenant) {
 		if a == nil || a.quota != t.Quota {
 			a = e.newAccount(t)
 		}
+		if t.Quota.GetStoredBytes() == 0 {
+			a.use.knownTotal.Store(0) // Nobody keeps it up to date.
+		}
+		a.includedBytes = nil
+		e.judgeBytes(a, nil, 0)
 		accounts[t.Id] = a
 		e.limitsBytes = e.limitsBytes || t.Quota.GetStoredBytes() > 0
 	}
@@ -113,9 +125,10 @@ func (e *Enforcer) follow(tenants []*api.Tenant) {
 }
 
 func (e *Enforcer) newAccount(t *api.Tenant) *account {
-	slots := e.Replica.Shard.Slots
-	a := &account{quota: t.Quota, use: e.Usage.of(t.Id), share: float64(slots.Last-slots.First+1) / keys.Slots}
+	a := &account{tenant: t.Id, quota: t.Quota, use: e.Usage.of(t.Id)}
 	if q := t.Quota; !q.LimitsNothing() {
+		a.starts = newBucket(q.StartsPerSecond, e.share(), startBurst, extraStarts)
+		a.searches = newBucket(q.SearchMillisPerSecond, e.share(), searchBurst, 0)
 		refusal := func(part *api.Quota) flow.Refusal {
 			return flow.Refusal(fmt.Sprintf("tenant %q %s %s", t.Id, api.OverQuota, part.InWords()))
 		}
@@ -151,15 +164,13 @@ func (e *Enforcer) AdmitStart(start flow.Ticket) flow.Refusal {
 		a.use.RefusedForBytes.Add(1)
 		return a.tooManyBytes
 	}
+	if a.isUnknown.Load() {
+		return stillCounting
+	}
 	starts := 1 + len(start.AlsoStarts)
-	if rate := a.quota.GetStartsPerSecond(); rate > 0 {
-		now := e.Replica.Runtime.Now()
-		interval := time.Duration(float64(time.Second) / (float64(rate) * a.share))
-		if a.starts.isEmpty(startBurst+extraStarts*interval, now) {
-			a.use.RefusedForStarts.Add(1)
-			return a.tooManyStarts
-		}
-		a.starts.take(time.Duration(starts)*interval, now)
+	if a.starts != nil && !a.starts.admit(float64(starts), e.Replica.Runtime.Now()) {
+		a.use.RefusedForStarts.Add(1)
+		return a.tooManyStarts
 	}
 	a.use.Starts.Add(int64(starts))
 	return ""

@@ -17,12 +17,12 @@ func (e *Enforcer) AdmitSearch(req *api.Request) (meter Meter, refusal *api.Resp
 	if !e.InUse() {
 		return nil, nil
 	}
-	for _, tenant := range tenantsOf(req) {
+	for _, tenant := range e.withoutForeign(tenantsOf(req), req) {
 		a := e.accountOf(tenant)
 		if a == nil || slices.Contains(meter, a) {
 			continue
 		}
-		if a.searches.isEmpty(searchBurst, e.Replica.Runtime.Now()) {
+		if !a.searches.admit(0, e.Replica.Runtime.Now()) {
 			a.use.RefusedForSearches.Add(1)
 			return nil, api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s; try again later", a.tooManySearches)
 		}
@@ -35,13 +35,11 @@ func (e *Enforcer) AdmitSearch(req *api.Request) (meter Meter, refusal *api.Resp
 func (m Meter) Charge(cost, now time.Duration) {
 	for _, a := range m {
 		a.use.SearchTime.Add(int64(cost))
-		if millis := a.quota.GetSearchMillisPerSecond(); millis > 0 {
-			a.searches.take(time.Duration(float64(cost)*1000/(float64(millis)*a.share)), now)
-		}
+		a.searches.charge(cost.Seconds()*1000, now)
 	}
 }
 
-// tenantsOf returns the tenants to which a read is limited. Its filter counts only if it could reach them all, so that no
+// tenantsOf returns the tenants to which a read is limited. Its filter can only narrow its scope, so that no
 // tenant can spend another's time.
 func tenantsOf(req *api.Request) (tenants []string) {
 	scope := req.GetCount().GetScope()
@@ -55,12 +53,43 @@ func tenantsOf(req *api.Request) (tenants []string) {
 	case scope != nil && len(scope.Tenants) == 0:
 		return []string{api.DefaultTenant}
 	case scope != nil && !slices.Contains(scope.Tenants, api.AllTenants):
-		return scope.Tenants
+		filter := search.NewFilter(slices.DeleteFunc(slices.Clone(conditions), func(c *api.Condition) bool { return c.Field != api.FieldTenant }))
+		return narrowed(scope.Tenants, func(tenant string) bool {
+			return filter.Judge(func(c search.Condition) search.Verdict { return c.Texts(tenant) }) != search.Fails
+		})
 	}
 	if listed, ok := search.NewFilter(conditions).Listed(api.FieldTenant); ok {
 		for _, operand := range listed.Operands {
 			tenants = append(tenants, operand.Text)
 		}
+	}
+	return tenants
+}
+
+// withoutForeign narrows the tenants of a read to those that have the definitions which it names.
+func (e *Enforcer) withoutForeign(tenants []string, req *api.Request) []string {
+	if len(tenants) < 2 {
+		return tenants
+	}
+	var owners []string
+	note := func(definition uint64) {
+		if process := e.Replica.Node.ProcessID(definition); process != "" {
+			owners = append(owners, api.TenantOf(process))
+		}
+	}
+	note(req.GetCount().GetDefinitionKey())
+	if listed, ok := search.NewFilter(req.GetSearch().GetConditions()).Listed(api.FieldDefinitionKey); ok {
+		for _, operand := range listed.Operands {
+			note(uint64(operand.Number))
+		}
+	}
+	return narrowed(tenants, func(tenant string) bool { return slices.Contains(owners, tenant) })
+}
+
+// narrowed returns the tenants that a read reaches. If it reaches none they all pay, so that no read is free.
+func narrowed(tenants []string, reaches func(string) bool) []string {
+	if reached := slices.DeleteFunc(slices.Clone(tenants), func(tenant string) bool { return !reaches(tenant) }); len(reached) > 0 {
+		return reached
 	}
 	return tenants
 }

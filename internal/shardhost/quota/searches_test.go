@@ -20,5 +20,8 @@ func TestASearchIsChargedToTheTenantsThatItIsLimitedTo(t *testing.T) {
 	require.Equal(t, []string{"retail"}, charged(inRetail, scope(api.AllTenants)))
 	require.Equal(t, []string{api.DefaultTenant}, charged(inRetail, scope()))
 	require.Equal(t, []string{"acme", "bulk"}, charged(inRetail, scope("acme", "bulk")), "a filter must not spend another tenant's time")
+	require.Equal(t, []string{"retail"}, charged(inRetail, scope("acme", "retail")), "nor the time of a tenant that it leaves out")
+	notInRetail := &api.Condition{Field: api.FieldTenant, Operator: api.Condition_NOT_IN, Operands: inRetail.Operands}
+	require.Equal(t, []string{"acme"}, charged(notInRetail, scope("acme", "retail")))
 	require.Equal(t, []string{"acme"}, tenantsOf(&api.Request{Op: &api.Request_Count{Count: &api.Count{Scope: api.ScopeOfTenants("acme")}}}))
 }

@@ -19,6 +19,10 @@ type Use struct {
 	// SearchTime is in nanoseconds.
 	Starts, SearchTime                                    atomic.Int64
 	RefusedForStarts, RefusedForBytes, RefusedForSearches atomic.Int64
+
+	// knownTotal is the tenant's stored bytes in the whole cluster, as its ledger has last told a shard of this node.
+	// So a new leader knows them at once.
+	knownTotal atomic.Int64
 }
 
 func (u *Usage) of(tenant string) *Use {

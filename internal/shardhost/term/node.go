@@ -41,6 +41,8 @@ type Node interface {
 	Supply(shard uint64, jobType string, available bool, priority int32)
 	// Tenants returns those of the node's catalog, with their quotas. One that has changed is another pointer.
 	Tenants() []*api.Tenant
+	// ReportQuotas sends reports to the shard of a slot. done may run on any loop, and is not called unless that shard answers in time.
+	ReportQuotas(slot uint32, reports *wire.QuotaReports, done func([]*wire.QuotaAnswer))
 	// JobLimit returns the limit of a job type by the node's catalog, or nil.
 	JobLimit(jobType string) *api.JobLimit
 	// CountLeases asks the shard that has some slots how many jobs of a type workers hold. done may run on any loop.

@@ -180,3 +180,68 @@ func TestASearchBeyondItsQuotaIsRefusedAsAWholeUntilTheTimeIsMadeUpFor(t *testin
 		w.must(search("acme").Code == api.Code_OK, "a minute later, the tenant still cannot search")
 	})
 }
+
+func TestOneShardMayUseTheStartsThatTheOthersLeave(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 5), func(w *world) {
+		w.foundAcme()
+		scan := sketched("scan", "scanned: startEvent; message scanned\nscanned -> end")
+		w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Tenant: "acme", Op: deployment(scan.Content)}, w.nodes...)
+		w.holdAcmeTo(&api.Quota{StartsPerSecond: 100})
+		takenOf := func(perSecond, seconds int) (taken int) {
+			clients := taskGroup{scheduler: &w.scheduler}
+			for range perSecond * seconds {
+				clients.spawn(func() {
+					op := &api.Publish{Name: "scanned", CorrelationKey: "depot"}
+					if _, r := w.exchange(w.anyNode(), &api.Request{RequestId: w.fresh("id"), Tenant: "acme", Op: &api.Request_Publish{Publish: op}}); r.GetKey() != 0 {
+						taken++
+					}
+				})
+				w.sleep(time.Second / time.Duration(perSecond))
+			}
+			w.must(w.eventually(time.Minute, clients.idle), "a message was never answered")
+			return taken
+		}
+		taken := takenOf(80, 1)
+		w.must(taken >= 30, "the first second had %d of 80", taken)
+		taken = takenOf(80, 5)
+		w.must(taken == 400, "at four fifths of the quota, %d of 400 messages were taken", taken)
+		taken = takenOf(300, 5)
+		w.must(480 <= taken && taken <= 700, "five seconds and the burst had %d", taken)
+	})
+}
+
+func TestAQuotaOfStoredBytesCountsAllShardsTogether(t *testing.T) {
+	t.Parallel()
+	const quota = "3000000 stored bytes"
+	runScript(t, reliablePlan(1, 5), func(w *world) {
+		w.foundAcme()
+		w.holdAcmeTo(&api.Quota{StoredBytes: 3_000_000})
+		w.tryStarts("acme", 1, 2*time.Second, 2_000_000, quota)
+		_, refused := w.tryStarts("acme", 120, 10*time.Millisecond, 0, quota)
+		w.must(refused == 0, "beside one large instance, %d of 120 starts were refused", refused)
+		w.tryStarts("acme", 1, 2*time.Second, 1_000_000, quota)
+		_, refused = w.tryStarts("acme", 120, 10*time.Millisecond, 0, quota)
+		w.must(refused == 120, "beyond the quota, %d of 120 starts were refused", refused)
+	})
+}
+
+func TestAQuotaOfStoredBytesHoldsWhileShardsSplit(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-to-5", func(t *testing.T, seed uint64) {
+		inLife(t, movingPlan(seed, 3), 0, "", func(w *world) {
+			w.foundAcme()
+			w.tryStarts("acme", 400, time.Millisecond, 0, "nothing")
+			w.holdAcmeTo(&api.Quota{StoredBytes: 1000})
+			growth := taskGroup{scheduler: &w.scheduler}
+			growth.spawn(func() {
+				w.join(2)
+				w.settle(time.Minute)
+			})
+			for !growth.idle() {
+				started, _ := w.tryStarts("acme", 20, 10*time.Millisecond, 0, "1000 stored bytes")
+				w.must(len(started) == 0, "%d starts were taken", len(started))
+			}
+		})
+	})
+}
