@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"log/slog"
@@ -41,6 +42,7 @@ type company struct {
 	t               *testing.T
 	tokensFile, log string
 	documentsDir    string
+	backupDir       string
 	tokens          map[string]string
 	askers          map[string]func(*api.Request) *api.Response
 	// deployed has what all instances of a unit share.
@@ -98,7 +100,8 @@ func startCompany(t *testing.T, roles map[string]string) *company {
 	t.Cleanup(func() { _ = log.Close() })
 	config := loopback(t)
 	config.Auth.Tokens = c.tokensFile
-	config.BackupDir = t.TempDir()
+	c.backupDir = t.TempDir()
+	config.BackupDir = c.backupDir
 	c.documentsDir = filepath.Join(dir, "documents")
 	config.Documents = c.documentsDir
 	api.Retention.Set(config.Settings, time.Hour)
@@ -299,3 +302,6 @@ func (c *company) call(conn *grpc.ClientConn, token, name, body string) (api.Cod
 	}
 	return api.Code_OK, protojson.MarshalOptions{}.Format(out)
 }
+
+// encoded returns a document of variables as a request in JSON has it.
+func encoded(variables string) string { return base64.StdEncoding.EncodeToString([]byte(variables)) }

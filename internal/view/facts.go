@@ -253,12 +253,12 @@ func ofDecisionInstance(instance uint64, item *api.Item) search.Facts {
 	}
 }
 
-// ofTaskVariables returns the variables of a task's instance as they are now, and those of the task's own scope.
-func ofTaskVariables(inst *process.Instance, task process.ActiveElement) search.Facts {
+// ofTaskVariables returns the variables of a task's outermost scope, and those of its own.
+func ofTaskVariables(root, task process.ActiveElement) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldInstanceVariables:
-			return c.Values(inst.Root().Variable(c.Variable))
+			return c.Values(root.Variable(c.Variable))
 		case api.FieldLocalVariables:
 			return c.Values(task.Variable(c.Variable))
 		}

@@ -107,10 +107,8 @@ func (s *Search) explain(kept shard.Kept, record *process.Record) (explanation *
 // notePartial says in the answer that an instance's ended items are left out.
 func (s *Search) notePartial(kept shard.Kept) {
 	key := kept.Key
-	for _, c := range s.req.Conditions {
-		if c.IsScope() && !c.Scope.HasProcess(kept.Definition().GetProcessId()) {
-			key = search.Unnamed
-		}
+	if !s.mayRead(kept) {
+		key = search.Unnamed
 	}
 	s.found.PartialInstances = search.AddPartial(s.found.PartialInstances, key)
 }

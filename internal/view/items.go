@@ -31,7 +31,7 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 				return true
 			}
 			if summary == nil {
-				summary = kept.View()
+				summary = s.summaryOf(kept)
 			}
 			item.Instance = summary
 			return yield(item)
@@ -105,7 +105,7 @@ func (s *Search) admitsItem(kept shard.Kept, item *api.Item, holder process.Acti
 		item.UserTask.RootInstanceKey = kept.RootKey()
 		item.UserTask.ProcessName = kept.Model.Name
 		item.UserTask.Suspended = item.UserTask.EndedAt == 0 && kept.Suspended()
-		return s.admits(ofState(item), ofUserTask(item.UserTask), ofTaskVariables(kept.Instance, holder))
+		return s.admits(ofState(item), ofUserTask(item.UserTask)) && s.admitsTaskVariables(kept, item.UserTask, holder)
 	case item.Job != nil:
 		return s.admits(ofState(item), ofWait(item.Wait), ofJob(item.Job, item.JobProgress))
 	case item.Wait != nil:
