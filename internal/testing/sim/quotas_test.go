@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -213,14 +215,23 @@ func TestOneShardMayUseTheStartsThatTheOthersLeave(t *testing.T) {
 
 func TestAQuotaOfStoredBytesCountsAllShardsTogether(t *testing.T) {
 	t.Parallel()
-	const quota = "3000000 stored bytes"
+	const quota = "700000 stored bytes"
 	runScript(t, reliablePlan(1, 5), func(w *world) {
 		w.foundAcme()
-		w.holdAcmeTo(&api.Quota{StoredBytes: 3_000_000})
-		w.tryStarts("acme", 1, 2*time.Second, 2_000_000, quota)
+		w.holdAcmeTo(&api.Quota{StoredBytes: 700_000})
+		store := func(bytes int) {
+			noise := make([]byte, bytes*3/4) // A large value is stored compressed.
+			_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+			req := startIn("acme", "order", w.fresh("id"), 0)
+			req.GetStart().Variables = fmt.Appendf(nil, `{"scan":%q}`, base64.StdEncoding.EncodeToString(noise))
+			r := w.sendUntilAnswered(req, w.nodes...)
+			w.must(r.Code == api.Code_OK, "a large start got %v", r)
+			w.sleep(2 * time.Second)
+		}
+		store(350_000)
 		_, refused := w.tryStarts("acme", 120, 10*time.Millisecond, 0, quota)
 		w.must(refused == 0, "beside one large instance, %d of 120 starts were refused", refused)
-		w.tryStarts("acme", 1, 2*time.Second, 1_000_000, quota)
+		store(350_000)
 		_, refused = w.tryStarts("acme", 120, 10*time.Millisecond, 0, quota)
 		w.must(refused == 120, "beyond the quota, %d of 120 starts were refused", refused)
 	})
