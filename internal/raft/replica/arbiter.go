@@ -96,6 +96,7 @@ func (r *Replica) answerPoll(nonce uint64, claim recovery.Incarnation) {
 	r.saveRecovery()
 	stored := r.recovery.Durable().Arbiter
 	r.afterDurable(func() {
+		r.promiseLog()
 		answer := r.recovery.Testify(r.recoveryLog())
 		answer.Note.Incarnations[recovery.ArbitersRank] = stored // A later one may not be durable yet.
 		testimony := encodeTestimony(answer)
@@ -391,6 +392,7 @@ func (g *gate) ask() {
 func (g *gate) sendNote(committed recovery.Position) {
 	note := recovery.Note{Term: g.tally.Term, Committed: committed, Incarnations: g.known()}
 	r := g.node.replica
+	g.node.tail.promise(committed.Index)
 	r.host.sendArbitration(r.Arbiter, &wire.Arbitration{Group: r.ID, Nonce: g.nonce, Purpose: wire.Arbitration_NOTE, Note: encodeNote(note)})
 }
 

@@ -319,6 +319,9 @@ func (r *Replica) answerProbe(to uint64, probe *wire.Probe) {
 	report := r.recovery.OnProbe(to, question, r.recoveryLog(), r.mayFence)
 	r.saveRecovery()
 	r.afterDurable(func() {
+		if question.Purpose == recovery.Recover {
+			r.promiseLog()
+		}
 		answer := encodeReport(report.WithLog(r.recoveryLog()))
 		answer.Group = r.ID
 		answer.Stored = r.durable.Index

@@ -87,9 +87,9 @@ func (g *Group) apply(c *change) {
 		g.slots = nil
 		g.cached = nil
 	}
-	replaced := int(g.last() - c.after.index)
-	g.slots = append(g.slots[:len(g.slots)-replaced], c.slots...)
-	g.cached = append(slices.Delete(g.cached, max(0, len(g.cached)-replaced), len(g.cached)), c.entries...)
+	g.removeAfter(c.after.index)
+	g.slots = append(g.slots, c.slots...)
+	g.cached = append(g.cached, c.entries...)
 	g.hard = c.hard
 	g.recovery = c.recovery
 	g.common = c.common

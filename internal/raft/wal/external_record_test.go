@@ -172,3 +172,23 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestATruncatedLogStaysShortAndIsNoOlderCopy(t *testing.T) {
+	r := newExternalRig(t)
+	r.Group(1).SetVerified(true)
+	r.grow(1, 2)
+	g := r.Group(1)
+	g.Append([]*raftpb.Entry{testEntry(6, 1, 10)})
+	require.False(t, g.Truncate(4), "an entry is staged")
+	b := r.Take()
+	require.False(t, g.Truncate(4), "an entry is being written")
+	require.NoError(t, r.write(b))
+
+	require.True(t, g.Truncate(4))
+	require.Len(t, allEntries(t, g), 4)
+	r.commit()
+	require.Equal(t, uint64(4), r.external.of(1).last.index)
+	r.rebootOn(r.disk)
+	require.False(t, r.RolledBack())
+	require.Len(t, allEntries(t, r.Group(1)), 4)
+}

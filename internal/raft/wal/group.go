@@ -189,6 +189,25 @@ func (g *Group) Append(entries []*raftpb.Entry) {
 	g.lane.pending = true
 }
 
+// Truncate removes the entries after index, which must not be committed. Readers see that at once, and the next batch makes it durable.
+// It reports false, and does nothing, while an earlier change of the log is unfinished or the index is outside the log.
+func (g *Group) Truncate(index uint64) bool {
+	if len(g.unfinished) > 0 || len(g.staged.entries) > 0 || g.staged.reset != nil || index < g.base.index || index > g.last() {
+		return false
+	}
+	g.removeAfter(index)
+	g.staged.hardChanged = true // Every change names the entry that it follows.
+	g.staged.promises = true    // So does the external commit record, which would otherwise take the shorter log for an older copy.
+	g.lane.pending = true
+	return true
+}
+
+func (g *Group) removeAfter(index uint64) {
+	removed := int(g.last() - index)
+	g.slots = g.slots[:len(g.slots)-removed]
+	g.cached = slices.Delete(g.cached, max(0, len(g.cached)-removed), len(g.cached))
+}
+
 // SetHardState stages a hard state. Raft can learn a commit index again, so a
 // change to that alone waits for a batch that something else needs.
 func (g *Group) SetHardState(term, vote, commit uint64) {
