@@ -547,7 +547,7 @@ type Signal struct {
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
 	Costly bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
-	// It is not to be delivered, and only asks for the FanoutResult again, which a loss may have taken.
+	// It is sent again after a loss, which may have taken its delivery or its FanoutResult. Up to cluster version 4 it had no variables and no time.
 	Reminder bool `protobuf:"varint,7,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	// When the shard of its name logged it.
 	SentAt        int64 `protobuf:"varint,41,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
@@ -1402,7 +1402,9 @@ type Span struct {
 	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Its ack has said that its fan-out has ended, and its result is on its way.
-	HasEnded      bool `protobuf:"varint,9,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	HasEnded bool `protobuf:"varint,9,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// Its deliveries were counted before a loss, which may have taken them back.
+	Counted       bool `protobuf:"varint,10,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1454,6 +1456,13 @@ func (x *Span) GetLast() uint32 {
 func (x *Span) GetHasEnded() bool {
 	if x != nil {
 		return x.HasEnded
+	}
+	return false
+}
+
+func (x *Span) GetCounted() bool {
+	if x != nil {
+		return x.Counted
 	}
 	return false
 }
@@ -1882,11 +1891,13 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariables\x12\x19\n" +
 	"\acharged\x18\xa0\x01 \x01(\bR\acharged\x12\x19\n" +
 	"\aawaited\x18\xa1\x01 \x01(\bR\aawaited\x123\n" +
-	"\areaches\x18& \x03(\v2\x19.millrace.record.v1.ReachR\areachesJ\x04\b\a\x10\bJ\x04\b\"\x10#J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)\"M\n" +
+	"\areaches\x18& \x03(\v2\x19.millrace.record.v1.ReachR\areachesJ\x04\b\a\x10\bJ\x04\b\"\x10#J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)\"g\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x1b\n" +
-	"\thas_ended\x18\t \x01(\bR\bhasEnded\"\x91\x05\n" +
+	"\thas_ended\x18\t \x01(\bR\bhasEnded\x12\x18\n" +
+	"\acounted\x18\n" +
+	" \x01(\bR\acounted\"\x91\x05\n" +
 	"\x06Fanout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +

@@ -1220,6 +1220,16 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Counted {
+		i--
+		if m.Counted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HasEnded {
 		i--
 		if m.HasEnded {
@@ -1967,6 +1977,9 @@ func (m *Span) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Last))
 	}
 	if m.HasEnded {
+		n += 2
+	}
+	if m.Counted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5210,6 +5223,26 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEnded = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Counted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,9 +2,11 @@ package signals
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/outbox"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
@@ -95,14 +97,52 @@ func (sw *Waits) registerOnce(name string) bool {
 	return false
 }
 
-// remindAfterLoss asks the shards that have logged a signal for their results, if a loss has been accepted since it was sent.
-func (sd *Directory) remindAfterLoss(key uint64, b *record.Broadcast) {
-	if b.AfterLoss == sd.LatestLoss() || b.Unlogged > 0 {
+// remindAfterLoss takes the repeat of a signal that was sent before a loss. It sends the signal again to the shards that owe
+// their results, and to the lost slots that it had reached. Each delivers it if it has no record of it.
+func (sd *Directory) remindAfterLoss(key uint64, b *record.Broadcast, op *record.BroadcastRequest) {
+	if b.AfterLoss == sd.LatestLoss() {
 		return
 	}
 	b.AfterLoss = sd.LatestLoss()
-	sd.sendToSpans(b, &record.Signal{Key: key, Name: b.Name, RequestId: b.RequestId, Reminder: true}, keys.Range{Last: keys.Slots - 1})
+	for _, lost := range sd.Meta.Losses.Lost {
+		for _, reach := range b.Reaches {
+			reopen(b, max(lost.First, reach.FirstSlot), min(lost.Last, reach.LastSlot))
+		}
+	}
+	if len(b.Delivering) == 0 {
+		sd.Rows.Put(rows.In(rows.TableBroadcast).Key(key), sd.Encode(b))
+		return
+	}
+	b.Shards = max(b.Shards, uint32(len(b.Delivering)))
+	b.Variables = op.Variables
+	reminder := signalOf(key, op, b)
+	reminder.Reminder = true
+	for _, span := range b.Delivering {
+		if sd.Outbox.Pending(signalEnvelope(reminder, span, nil)) == nil {
+			span.HasEnded = false
+			sd.sendToSpans(b, reminder, keys.Range{First: span.First, Last: span.First})
+		}
+	}
 	sd.saveBroadcast(key, b)
+}
+
+// reopen adds the slots from first to last to those that are delivering, as far as they are not.
+func reopen(b *record.Broadcast, first, last uint32) {
+	for at := 0; first <= last; at++ {
+		if at == len(b.Delivering) || first < b.Delivering[at].First {
+			gap := &record.Span{First: first, Last: last, Counted: true}
+			if at < len(b.Delivering) {
+				gap.Last = min(last, b.Delivering[at].First-1)
+			}
+			b.Delivering = slices.Insert(b.Delivering, at, gap)
+		}
+		first = max(first, b.Delivering[at].Last+1)
+	}
+}
+
+// hasLost reports whether the shard has no record of a signal, and is too early to have deleted one. seen may be nil.
+func (sf *Fanouts) hasLost(signal *record.Signal, seen *record.SeenSignal) bool {
+	return seen.GetKey() < signal.Key && sf.Meta.Passed < max(sf.DedupEnd(signal.SentAt, signal.SentAt), signal.SentAt+outbox.MinSeenFor)
 }
 
 // repeatsLostSignal reports whether a signal is one that this shard has seen under an earlier key, and that the name's shard
