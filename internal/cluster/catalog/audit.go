@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -35,6 +36,8 @@ func (m *Map) AuditLog(before uint64, scope *api.Scope) *api.AuditLog {
 // describe returns no action for a change that the cluster made by itself.
 func (m *Map) describe(c *record.Change) (action string, subjects []string) {
 	switch {
+	case c.Audited != nil:
+		return c.Audited.Action, slices.Clone(c.Audited.Subjects)
 	case len(c.Sources) > 0:
 		return "DEPLOY", describeSources(c.Sources)
 	case c.Deleted != 0:

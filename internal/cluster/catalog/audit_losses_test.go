@@ -19,3 +19,17 @@ func TestAcceptedLossesAreInTheAuditLog(t *testing.T) {
 		{Version: 2, Time: 5000, Action: "ACCEPT_LOSS", Subjects: []string{"the catalog"}, Tenant: api.AllTenants},
 	}, c.AuditLog(0, nil).Entries)
 }
+
+func TestTheAuditLogOutlastsRestores(t *testing.T) {
+	c := newCatalog(t)
+	c.recoverAt(5)
+	c.machine.commit(&record.Change{Backup: true, Actor: "ada", LoggedAt: 6000})
+	c.machine.commit(&record.Change{LostArbiters: []uint64{4}, Actor: "bob", LoggedAt: 7000})
+	m := c.machine.current
+	want := m.AuditLog(0, nil)
+	require.Len(t, want.Entries, 3)
+	for range 2 {
+		m = new(Map).With(m.Changes[0]).With(m.ResourceChanges()...)
+		require.EqualExportedValues(t, want, m.AuditLog(0, nil))
+	}
+}

@@ -48,9 +48,10 @@ func PartsAt(address string, founders []*record.Member, parts []keys.Range) (hel
 
 // ResourceChanges returns the changes that follow the first in a cluster restored from m. They are m's
 // changes, with everything removed except what they did to resources, and the accepted losses and the eras, which the
-// shards' rows refer to.
+// shards' rows refer to. Each keeps its entry in the audit log.
 func (m *Map) ResourceChanges() (changes []*record.Change) {
 	for _, c := range m.Changes[1:] {
+		action, subjects := m.describe(c)
 		c = proto.CloneOf(c)
 		c.Members = nil
 		c.Moves = nil
@@ -65,6 +66,9 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.Loaded = false
 		c.Survivor = nil
 		c.LostArbiters = nil
+		if left, _ := m.describe(c); left != action {
+			c.Audited = &api.AuditEntry{Action: action, Subjects: subjects}
+		}
 		changes = append(changes, c)
 	}
 	return changes

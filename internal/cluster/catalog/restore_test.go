@@ -35,7 +35,7 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 		return true
 	})
 	onlyInTheFirst := []protoreflect.Name{"cluster", "shards", "catalog", "restored"}
-	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "hold_before", "index", "logged_at", "actor", "id", "follows", "loss", "repaired", "catchers", "era", "era_reached", "tenant", "settings", "answered", "job_limit", "cluster_variable", "document_store"), kept)
+	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "hold_before", "index", "logged_at", "actor", "id", "follows", "loss", "repaired", "catchers", "era", "era_reached", "tenant", "settings", "answered", "job_limit", "cluster_variable", "document_store", "audited"), kept)
 }
 
 // The two clusters could claim no generation, and have drawn ids that differ only in their upper bits.

@@ -142,7 +142,9 @@ type Change struct {
 	// The settings that get new values. The first change has all of them; see catalog/settings.go.
 	Settings *api.Settings `protobuf:"bytes,380,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The answers that clients have got since the last change, this one's included. See catalog/answers.go.
-	Answered      []*Answered `protobuf:"bytes,178,rep,name=answered,proto3" json:"answered,omitempty"`
+	Answered []*Answered `protobuf:"bytes,178,rep,name=answered,proto3" json:"answered,omitempty"`
+	// The action and the subjects of a change of which a restore has kept nothing else.
+	Audited       *api.AuditEntry `protobuf:"bytes,180,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Change) GetSettings() *api.Settings {
 func (x *Change) GetAnswered() []*Answered {
 	if x != nil {
 		return x.Answered
+	}
+	return nil
+}
+
+func (x *Change) GetAudited() *api.AuditEntry {
+	if x != nil {
+		return x.Audited
 	}
 	return nil
 }
@@ -2120,7 +2129,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\xea\v\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1dmillrace/record/v1/loss.proto\x1a!millrace/record/v1/sign_out.proto\x1a\x15millrace/v1/api.proto\x1a\x1bmillrace/v1/documents.proto\"\x9e\f\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -2163,7 +2172,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"eraReached\x12,\n" +
 	"\x06tenant\x18\xfc\x01 \x01(\v2\x13.millrace.v1.TenantR\x06tenant\x122\n" +
 	"\bsettings\x18\xfc\x02 \x01(\v2\x15.millrace.v1.SettingsR\bsettings\x129\n" +
-	"\banswered\x18\xb2\x01 \x03(\v2\x1c.millrace.record.v1.AnsweredR\banswered\"J\n" +
+	"\banswered\x18\xb2\x01 \x03(\v2\x1c.millrace.record.v1.AnsweredR\banswered\x122\n" +
+	"\aaudited\x18\xb4\x01 \x01(\v2\x17.millrace.v1.AuditEntryR\aaudited\"J\n" +
 	"\bSurvivor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x04R\x04node\x12\x14\n" +
@@ -2376,16 +2386,17 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Loss)(nil),                   // 23: millrace.record.v1.Loss
 	(*api.Tenant)(nil),             // 24: millrace.v1.Tenant
 	(*api.Settings)(nil),           // 25: millrace.v1.Settings
-	(*api.Requirements)(nil),       // 26: millrace.v1.Requirements
-	(*api.Decision)(nil),           // 27: millrace.v1.Decision
-	(*api.Form)(nil),               // 28: millrace.v1.Form
-	(*api.Definition)(nil),         // 29: millrace.v1.Definition
-	(*api.SuspendProcess)(nil),     // 30: millrace.v1.SuspendProcess
-	(*api.ChooseStore)(nil),        // 31: millrace.v1.ChooseStore
-	(*api.Drain)(nil),              // 32: millrace.v1.Drain
-	(*api.SaveTenant)(nil),         // 33: millrace.v1.SaveTenant
-	(*SignOut)(nil),                // 34: millrace.record.v1.SignOut
-	(*api.Deployment)(nil),         // 35: millrace.v1.Deployment
+	(*api.AuditEntry)(nil),         // 26: millrace.v1.AuditEntry
+	(*api.Requirements)(nil),       // 27: millrace.v1.Requirements
+	(*api.Decision)(nil),           // 28: millrace.v1.Decision
+	(*api.Form)(nil),               // 29: millrace.v1.Form
+	(*api.Definition)(nil),         // 30: millrace.v1.Definition
+	(*api.SuspendProcess)(nil),     // 31: millrace.v1.SuspendProcess
+	(*api.ChooseStore)(nil),        // 32: millrace.v1.ChooseStore
+	(*api.Drain)(nil),              // 33: millrace.v1.Drain
+	(*api.SaveTenant)(nil),         // 34: millrace.v1.SaveTenant
+	(*SignOut)(nil),                // 35: millrace.record.v1.SignOut
+	(*api.Deployment)(nil),         // 36: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	5,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -2403,43 +2414,44 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	24, // 12: millrace.record.v1.Change.tenant:type_name -> millrace.v1.Tenant
 	25, // 13: millrace.record.v1.Change.settings:type_name -> millrace.v1.Settings
 	19, // 14: millrace.record.v1.Change.answered:type_name -> millrace.record.v1.Answered
-	0,  // 15: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
-	6,  // 16: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	9,  // 17: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	26, // 18: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	27, // 19: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	28, // 20: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	29, // 21: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	10, // 22: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
-	13, // 23: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
-	11, // 24: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
-	12, // 25: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
-	5,  // 26: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	8,  // 27: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	10, // 28: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
-	30, // 29: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	20, // 30: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	21, // 31: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
-	22, // 32: millrace.record.v1.CatalogCommand.cluster_variable:type_name -> millrace.v1.SetClusterVariable
-	31, // 33: millrace.record.v1.CatalogCommand.choose_store:type_name -> millrace.v1.ChooseStore
-	15, // 34: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	17, // 35: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	32, // 36: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	16, // 37: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	15, // 38: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	2,  // 39: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
-	23, // 40: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	33, // 41: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
-	34, // 42: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
-	25, // 43: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
-	1,  // 44: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	35, // 45: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	18, // 46: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	26, // 15: millrace.record.v1.Change.audited:type_name -> millrace.v1.AuditEntry
+	0,  // 16: millrace.record.v1.Member.arbiter:type_name -> millrace.record.v1.Member.Arbiter
+	6,  // 17: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	9,  // 18: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	27, // 19: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	28, // 20: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	29, // 21: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	30, // 22: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	10, // 23: millrace.record.v1.Deployed.identities:type_name -> millrace.record.v1.Identities
+	13, // 24: millrace.record.v1.Identities.list:type_name -> millrace.record.v1.Identity
+	11, // 25: millrace.record.v1.Identities.destinations:type_name -> millrace.record.v1.Destination
+	12, // 26: millrace.record.v1.Destination.requirements:type_name -> millrace.record.v1.Requirement
+	5,  // 27: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	8,  // 28: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	10, // 29: millrace.record.v1.CatalogCommand.earlier_identities:type_name -> millrace.record.v1.Identities
+	31, // 30: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	20, // 31: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	21, // 32: millrace.record.v1.CatalogCommand.job_limit:type_name -> millrace.v1.JobLimit
+	22, // 33: millrace.record.v1.CatalogCommand.cluster_variable:type_name -> millrace.v1.SetClusterVariable
+	32, // 34: millrace.record.v1.CatalogCommand.choose_store:type_name -> millrace.v1.ChooseStore
+	15, // 35: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	17, // 36: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	33, // 37: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	16, // 38: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	15, // 39: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	2,  // 40: millrace.record.v1.CatalogCommand.survivor:type_name -> millrace.record.v1.Survivor
+	23, // 41: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	34, // 42: millrace.record.v1.CatalogCommand.tenant:type_name -> millrace.v1.SaveTenant
+	35, // 43: millrace.record.v1.CatalogCommand.sign_out:type_name -> millrace.record.v1.SignOut
+	25, // 44: millrace.record.v1.CatalogCommand.settings:type_name -> millrace.v1.Settings
+	1,  // 45: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	36, // 46: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	18, // 47: millrace.record.v1.Answered.answer:type_name -> millrace.record.v1.DeployAnswer
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
