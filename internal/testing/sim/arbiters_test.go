@@ -344,6 +344,8 @@ func (w *world) takeFloorFromC() (starts []*record.Call, restartA func()) {
 	for range 24 {
 		w.meanwhile(0, func() { w.call(w.nodes[2], w.waiter()) })
 	}
+	w.sleep(300 * time.Millisecond)
+	w.stop(record.Kill, w.nodes[2])() // A leader that steps down would remove them.
 	w.sleep(2 * time.Second)
 	restartB()
 	w.sleep(700 * time.Millisecond)
