@@ -38,6 +38,7 @@ func (e *Engine) watchSuccession() error {
 	if err := e.checkSuccession(atStart); err != nil {
 		return err
 	}
+	e.announceGivenUp()
 	// The loop is its own, since the storage may hang.
 	loop.Every(e.Runtime.NewLoop(loop.Background), checkSuccessionEvery, func() {
 		if err := e.checkSuccession(e.Backups); err != nil {
@@ -48,11 +49,15 @@ func (e *Engine) watchSuccession() error {
 	return nil
 }
 
-// checkSuccession returns the error with which the node must stop, if the storage shows that its cluster has been superseded.
+// checkSuccession returns the error with which the node must stop, if the storage shows that its cluster has been superseded, or has given it up.
 func (e *Engine) checkSuccession(backups backup.Place) error {
 	if m := e.catalog.Map(); m.Version() > 0 {
-		if err := backup.PointsOf(backups, m.Cluster).CheckSuccession(0); errors.Is(err, backup.ErrSuperseded) {
+		points := backup.PointsOf(backups, m.Cluster)
+		switch err := points.CheckSuccession(0); {
+		case errors.Is(err, backup.ErrSuperseded):
 			return e.RecordSuperseded(err)
+		case err == nil:
+			return e.checkGivenUp(points, m)
 		}
 	}
 	return nil

@@ -23,6 +23,7 @@ import (
 //  3. The node says HELLO. It is told to stop if one of those orders has given it up, or if it has changes of another
 //     history. Otherwise it is welcomed, and catches up.
 //  4. A node also stops, in place of saving it, at a change that gives it up. So it never comes to follow that order.
+//  5. One that meets nobody stops if it can read the storage of the continuous backup; see engine/given_up.go.
 
 // joinedFilePrefix and an order make the name of an empty file in the cache's directory: the disk was empty after that order.
 const joinedFilePrefix = "joined-after-"
@@ -50,6 +51,17 @@ func (m *Map) latestOrder() uint64 {
 // hasGivenUp reports whether an order later than some number has given up a node.
 func (m *Map) hasGivenUp(node, since uint64) bool {
 	return slices.ContainsFunc(m.orders, func(o order) bool { return o.number > since && slices.Contains(o.givenUp, node) })
+}
+
+// GivenUp returns, for each node that has ever been given up, the latest order that did so.
+func (m *Map) GivenUp() map[uint64]uint64 {
+	latest := map[uint64]uint64{}
+	for _, o := range m.orders {
+		for _, node := range o.givenUp {
+			latest[node] = o.number
+		}
+	}
+	return latest
 }
 
 // hasKept reports whether a node was a member, and remained a live one, at every order later than some number.

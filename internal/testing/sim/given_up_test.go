@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/identity"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -122,6 +124,14 @@ func TestGivenUpNodesThatAreCutOffAddNoPoints(t *testing.T) {
 		w.sleep(5 * time.Second)
 		survivor.keepsOwnTime = true
 		w.leaveToSurvivors(pair)
+		w.sleep(5 * time.Second)
+		orders := backup.PointsOf(survivor.process.engine.Backups, w.catalog().Cluster).Place.Sub("orders")
+		names, _ := orders.List("")
+		for _, name := range names {
+			if strings.HasPrefix(name, "gave-up-") { // These would stop the two.
+				w.must(orders.Remove(name) == nil, "%s cannot be removed", name)
+			}
+		}
 		restart()
 		for range 20 {
 			w.startWaitersVia(pair...)
@@ -134,4 +144,41 @@ func TestGivenUpNodesThatAreCutOffAddNoPoints(t *testing.T) {
 			w.must(new(catalog.Map).With(w.openPoint(p).Changes...).Losses() != nil, "point %d is not the survivor's", p.Number)
 		}
 	})
+}
+
+func TestGivenUpNodesThatReachOnlyTheStorageStop(t *testing.T) {
+	t.Parallel()
+	for name, wereDown := range map[string]bool{"they return": true, "they have been running": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mustRecover(t, pointsPlan(1, 3, time.Second, 5*time.Second), func(w *world) {
+				pair := w.nodes[:2]
+				survivor := w.nodes[2]
+				heal := w.sever(pair, []*node{survivor})
+				restart := func() {}
+				if wereDown {
+					restart = w.stopAll(record.Kill, pair...)
+				}
+				for _, n := range pair {
+					n.mayStop = true
+				}
+				w.sleep(5 * time.Second)
+				survivor.keepsOwnTime = true
+				w.leaveToSurvivors(pair)
+				w.sleep(5 * time.Second)
+				restart()
+				all(w, pair, func(n *node) { w.mustStop(n, 100*time.Millisecond, "has gone on without this node") })
+
+				heal()
+				for _, n := range pair {
+					n.disk.replace(dataDir, nil)
+					n.mayStop = false
+					n.revive()
+				}
+				w.mustHaveThreeReplicasWithout(nil)
+				w.sleep(10 * time.Second)
+				w.startWaitersVia(pair...)
+			})
+		})
+	}
 }
