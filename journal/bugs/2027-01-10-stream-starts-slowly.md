@@ -6,7 +6,7 @@
 
 **Cause.** The [window](../2027-01-10-stream-window.md) follows the rate at which jobs are finished. An idle time counted as a low rate, and a new stream has none.
 
-**Fix.** A round in which the stream mostly waited for jobs does not narrow the window, and the next round begins with the next job. After a minute without jobs,
+**Fix.** A round in which the stream waited for a job for over a lease does not narrow the window below 32 ([a wider rule failed](2027-01-10-slowed-stream-keeps-window.md)), and the next round begins with the next job. After a minute without jobs,
 32 threads did 10 jobs in 6 s before, and now over 128.
 
 **What is left.** Widening a new stream's window by time alone was not built. A second job that is sent at time t runs out in the buffer of a worker with one thread

@@ -36,7 +36,7 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, call grpc.ServerS
 			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.limit(time.Now())-u.count)),
 			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait, WithLease: in.WithLease,
 		})
-		u.window.waited(asked, time.Now())
+		u.window.waited(asked, time.Now(), len(jobs))
 		if err != nil && err != errPollInDoubt {
 			return err
 		}

@@ -26,6 +26,8 @@ type endlessQueue struct {
 	leased, done, expired int
 	// emptyUntil is when it has jobs again.
 	emptyUntil time.Time
+	// gap, if set, makes it give one job at a time, and be empty for that long after each.
+	gap time.Duration
 }
 
 func (q *endlessQueue) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
@@ -45,6 +47,10 @@ func (q *endlessQueue) Submit(ctx context.Context, req *api.Request, done func(*
 	}
 	poll := req.GetActivateJobs()
 	jobs := new(api.Jobs)
+	if q.gap > 0 {
+		poll.MaxJobs = 1
+		q.emptyUntil = time.Now().Add(q.gap)
+	}
 	for range poll.MaxJobs {
 		q.leased++
 		key := uint64(q.leased)
@@ -207,4 +213,31 @@ func TestAStreamKeepsItsPaceThroughAnIdleTime(t *testing.T) {
 			require.Zero(t, q.expired)
 		})
 	}
+}
+
+// While its window has room, a stream waits for jobs nearly all the time, however far behind its worker is.
+func TestAWorkerThatSlowsDownUnderSteadyArrivalsGetsANarrowerWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slowFrom := time.Now().Add(10 * time.Second)
+		q := streamTo(t, 4, 5*time.Second, func(uint64) time.Duration {
+			if time.Now().After(slowFrom) {
+				return 400 * time.Millisecond
+			}
+			return 20 * time.Millisecond
+		})
+		q.during(8 * time.Second)
+		q.Lock()
+		q.gap = time.Second / 12
+		q.Unlock()
+		q.during(2 * time.Minute)
+		before := q.expired
+		done, _ := q.during(2 * time.Minute)
+		after := q.expired
+		q.Lock()
+		q.gap = 0 // No poll is left waiting.
+		q.Unlock()
+		q.during(time.Second)
+		require.Equal(t, before, after)
+		require.Greater(t, done, 1000)
+	})
 }

@@ -15,7 +15,7 @@ const (
 //
 // The problem: a job's lease runs while it waits in its worker's buffer. If it runs out there, the job is done twice.
 //
-// The invariant: the window is no larger than what the worker finished in two thirds of a lease, when it last had enough to do.
+// The invariant: the window is no larger than what the worker finished in two thirds of a lease. Up to freeWindow of it outlasts an idle time.
 //
 // It begins at one. A round lasts until the worker has finished as many jobs, or for those two thirds, and its rate decides the next size.
 type window struct {
@@ -26,9 +26,9 @@ type window struct {
 	// A round begins at the last result before it, so that it has all the time of the jobs that it counts.
 	began, lastResult time.Time
 	finished          int
-	// idle is how long the stream has waited for jobs in this round, and polled is when its last wait ended.
-	idle   time.Duration
-	polled time.Time
+	// waiting is how long the stream has polled since its last job. idleUntil is zero unless the worker has been idle in this round.
+	waiting   time.Duration
+	idleUntil time.Time
 	// resumed is when a worker without jobs last got one.
 	resumed time.Time
 	// took and rate are those of the last round, the latter in jobs a second. grew says that the window has grown since.
@@ -52,10 +52,16 @@ func (w *window) limit(now time.Time) int {
 	return w.size
 }
 
-// waited is told of each poll.
-func (w *window) waited(from, until time.Time) {
-	w.idle += until.Sub(from)
-	w.polled = until
+// waited is told of each poll. Only a wait that outlasts a lease shows that the worker is idle, since it may be working off its buffer
+// during a shorter one. The jobs that it has not finished by then come back within freeWork.
+func (w *window) waited(from, until time.Time, jobs int) {
+	w.waiting += until.Sub(from)
+	if w.waiting > w.inTime/2*3+freeWork {
+		w.idleUntil = until
+	}
+	if jobs > 0 {
+		w.waiting = 0
+	}
 }
 
 // advance is told how many jobs have been finished within their leases since its last call.
@@ -78,11 +84,11 @@ func (w *window) advance(finished int, now time.Time) {
 	}
 	next = max(1, int(min(float64(next), maxWindow, rate*w.inTime.Seconds())))
 	began := w.lastResult
-	if w.idle > took/2 { // The round shows how few jobs there were, and not how few the worker can do.
-		next = max(next, w.size)
-		if w.polled.After(began) {
-			began = w.polled
+	if !w.idleUntil.IsZero() { // The round shows how few jobs there were, and not how few the worker can do.
+		next = max(next, min(w.size, freeWindow))
+		if w.idleUntil.After(began) {
+			began = w.idleUntil
 		}
 	}
-	*w = window{size: next, inTime: w.inTime, began: began, lastResult: w.lastResult, resumed: w.resumed, took: took, rate: rate, grew: next > w.size || next == maxWindow}
+	*w = window{size: next, inTime: w.inTime, began: began, lastResult: w.lastResult, waiting: w.waiting, resumed: w.resumed, took: took, rate: rate, grew: next > w.size || next == maxWindow}
 }
