@@ -17,18 +17,27 @@ type Activation struct {
 	Job *api.Job
 	// Fenced asks for a lease token. Counted asks for the lease itself to be stored, because the type has maxActive.
 	Fenced, Counted bool
-	// NotAfter is when the lease may be stored at the latest, in the cluster's time.
-	NotAfter int64
+	// At is when the job was leased, and NotAfter is when the lease may be stored at the latest. Both are in the cluster's time.
+	At, NotAfter int64
+}
+
+// A Storing is what has become of an Activation.
+type Storing struct {
+	Stored bool
+	// Token is the job's new lease token, if any.
+	Token string
+	// Revoke is for a job that reaches no worker. It is nil unless the lease itself may have been stored.
+	Revoke func()
 }
 
 // fenced wraps the callback of a fetch, which then sees only jobs whose activations have been stored, if they have to be.
-func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply, bool)) func(*wire.Reply, bool) {
+func (d *Dispatcher) fenced(w *draw, shard uint64, f fetch, done func(fetch, *wire.Reply, bool)) func(*wire.Reply, bool) {
 	return func(reply *wire.Reply, inDoubt bool) {
 		found := reply.GetResponse().GetJobs()
 		counted := w.permit != nil && d.Map().JobLimit(w.t.jobType).GetMaxActive() > 0
 		needsWrite := func(job *api.Job) bool { return counted || w.p.ask.WithLease || job.LeaseToken != "" }
 		if inDoubt || w.p == nil || !slices.ContainsFunc(found.GetJobs(), needsWrite) {
-			done(reply, inDoubt)
+			done(f, reply, inDoubt)
 			return
 		}
 		var undelivered []uint64
@@ -41,11 +50,19 @@ func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply,
 			}
 			pending++
 			// A job that is given back stays leased for a second. A write after that would lease it anew, and to nobody.
-			notAfter := job.Deadline - w.p.ask.Timeout + (timeout + time.Second).Milliseconds()
-			d.StoreActivation(Activation{job, w.p.ask.WithLease, counted, notAfter}, d.Runtime.Now()+timeout, func(token string, stored bool) {
-				job.LeaseToken = token
-				if !stored {
+			at := job.Deadline - w.p.ask.Timeout
+			notAfter := at + (timeout + time.Second).Milliseconds()
+			d.StoreActivation(Activation{job, w.p.ask.WithLease, counted, at, notAfter}, d.Runtime.Now()+timeout, func(s Storing) {
+				job.LeaseToken = s.Token
+				if !s.Stored {
 					undelivered = append(undelivered, job.Key)
+				}
+				switch {
+				case s.Revoke == nil:
+				case s.Stored:
+					f.revocations = append(f.revocations, s.Revoke)
+				default:
+					s.Revoke()
 				}
 				pending--
 				if pending > 0 {
@@ -53,15 +70,12 @@ func (d *Dispatcher) fenced(w *draw, shard, fetch uint64, done func(*wire.Reply,
 				}
 				if len(undelivered) > 0 {
 					found.Jobs = slices.DeleteFunc(found.Jobs, func(job *api.Job) bool { return slices.Contains(undelivered, job.Key) })
-					d.giveBack(shard, fetch, undelivered)
+					if given := d.giveBack(f, undelivered); w.p != nil {
+						w.p.unresolved = append(w.p.unresolved, given)
+					}
 				}
-				done(reply, false)
+				done(f, reply, false)
 			})
 		}
 	}
-}
-
-// giveBack shortens the leases of jobs that their worker does not get. If the call is lost, they run their time.
-func (d *Dispatcher) giveBack(shard, fetch uint64, jobs []uint64) {
-	d.call(shard, &wire.Lease{Fetch: fetch, Undelivered: jobs}, maxFetchTimeout, func(*wire.Reply, bool) {})
 }

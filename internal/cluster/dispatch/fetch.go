@@ -49,6 +49,9 @@ type source struct {
 // depth returns how many jobs it is expected to give a fetch: as many as it has given so far.
 func (s *source) depth() int { return max(1, s.given) }
 
+// mayGive reports whether it can take another fetch, and has jobs of some priority.
+func (s *source) mayGive(priority int32) bool { return s.fetches < s.width && s.priority >= priority }
+
 // A draw is one attempt to fill a poll, with a fetch from each of some shards.
 type draw struct {
 	// began is no later than any of its leases.
@@ -69,6 +72,8 @@ type draw struct {
 type fetch struct {
 	slots keys.Range
 	id    uint64
+	// revocations are those of the leases that have been stored for its jobs.
+	revocations []func()
 }
 
 // addSource takes a hint that a shard has jobs, with its route if it is to be passed on.
@@ -136,7 +141,7 @@ func (d *Dispatcher) match(t *typeState) {
 // to fill the poll, but leaves the other polls theirs.
 func (d *Dispatcher) choose(t *typeState, wanted int) (chosen []*source) {
 	top := t.topPriority(d.slow)
-	passesOver := func(s *source) bool { return s.fetches >= s.width || s.priority < top }
+	passesOver := func(s *source) bool { return !s.mayGive(top) || !t.permit.covers(s) }
 	free := 0
 	for i := 0; i < len(t.sources) && free < maxShares*len(t.polls); i++ {
 		if !passesOver(t.sources[i]) {
@@ -207,13 +212,13 @@ func (d *Dispatcher) fetch(w *draw, s *source, lease *wire.Lease) {
 	w.t.fetches++
 	hints := s.hints
 	d.fetches++
-	f := fetch{d.slotsOf(s.shard), d.FirstFetch + d.fetches}
+	f := fetch{slots: d.slotsOf(s.shard), id: d.FirstFetch + d.fetches}
 	lease.Fetch = f.id
 	lease.LeastPriority = w.t.floorFor(s, d.slow)
 	floor := lease.Floor()
 	d.watch(w.t, s)
 	sentAt := d.Runtime.Now()
-	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), d.fenced(w, s.shard, f.id, func(reply *wire.Reply, inDoubt bool) {
+	d.call(s.shard, lease, max(fetchTimeout, d.timeouts[s.shard]), d.fenced(w, s.shard, f, func(f fetch, reply *wire.Reply, inDoubt bool) {
 		s.fetches--
 		w.t.fetches--
 		s.answers++

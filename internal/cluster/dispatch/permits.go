@@ -23,17 +23,36 @@ type permit struct {
 	jobs    int
 	until   time.Duration
 	settled bool
+	// shards are those that its jobs may come from. If it is never settled, it counts against no other.
+	shards []uint64
 }
+
+// mostPermitted bounds the shards of a permit.
+const mostPermitted = 2 * maxShares
+
+// covers reports whether a draw may use a source. p is nil for a type without a limit.
+func (p *permit) covers(s *source) bool { return p == nil || slices.Contains(p.shards, s.shard) }
 
 // askForPermit is for a type whose first poll waits. It has one question under way at a time.
 func (d *Dispatcher) askForPermit(t *typeState) {
-	if t.asking || !slices.ContainsFunc(t.sources, func(s *source) bool { return s.fetches < s.width }) {
+	if t.asking {
+		return
+	}
+	top := t.topPriority(d.slow)
+	if !slices.ContainsFunc(t.sources, func(s *source) bool { return s.mayGive(top) }) {
 		return
 	}
 	t.asking = true
 	d.fetches++
 	p := &permit{id: d.FirstFetch + d.fetches, until: d.Runtime.Now() + leasing.PermitLife}
 	ask := &wire.Permit{Type: t.jobType, Id: p.id, Wanted: uint32(t.polls[0].ask.MaxJobs)}
+	for _, s := range t.sources {
+		if len(t.sources) <= mostPermitted || len(p.shards) < mostPermitted && s.mayGive(top) {
+			slots := d.slotsOf(s.shard)
+			p.shards = append(p.shards, s.shard)
+			ask.Slots = append(ask.Slots, slots.First, slots.Last)
+		}
+	}
 	d.callOwner(ask, func(reply *wire.Reply, inDoubt bool) {
 		p.jobs = int(reply.GetAllowance().GetGranted())
 		if p.jobs > 0 {
@@ -44,6 +63,7 @@ func (d *Dispatcher) askForPermit(t *typeState) {
 		if inDoubt && p.jobs == 0 || t.permit == p {
 			t.permit = nil
 			d.settle(t, p, nil)
+			d.match(t) // Other shards may have got jobs meanwhile.
 		}
 		if p.jobs > 0 {
 			return

@@ -39,9 +39,8 @@ type Leaser struct {
 	counter    queueCounter
 
 	claim term.Claim
-	// settled says that it has the leases of earlier leaders. Until then it offers no job, and undelivered has the calls that it will have to apply to those.
-	settled     bool
-	undelivered []*wire.Lease
+	// settled says that it has the leases of earlier leaders. Until then it offers no job, and takes none back.
+	settled bool
 
 	// queues has the types that may have a job without a lease.
 	queues map[string]*jobQueue
@@ -179,10 +178,12 @@ func (t *Table) endLease(position shard.JobPosition, j *Leaser) {
 }
 
 // renew sets a lease's timeout as its worker has asked. It also restores a lease that was lost with an
-// earlier leader.
+// earlier leader. Such a lease names no fetch, so its node can end it only by revoking what it has stored.
 func (j *Leaser) renew(c shard.JobChange) {
 	process := j.ProcessOf(c.Definition)
-	if earlier, leased := j.leases.of(c.Position.Key); leased && !c.Stored || !leased && j.leases.admits(c.Type, process) {
+	earlier, leased := j.leases.of(c.Position.Key)
+	revoked := c.Stored && *c.Lease <= 0
+	if leased && (!c.Stored || revoked && earlier.fetch == 0) || !leased && !revoked && j.leases.admits(c.Type, process) {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
 		j.leases.put(lease{c.Type, c.Position, until, earlier.worker, earlier.holder, 0, process}) // Somebody has the job, whatever became of its fetch.
 		j.nextExpiry = min(j.nextExpiry, until)
@@ -200,12 +201,11 @@ func (j *Leaser) Lease(req *wire.Lease) *wire.Reply {
 		return &wire.Reply{Allowance: j.permit(req.Permit)}
 	case req.Count != "" && j.restored && j.settled:
 		return &wire.Reply{Allowance: &wire.Allowance{Leases: uint32(j.leases.ofType[req.Count]), FirstSlot: j.Shard.Slots.First, LastSlot: j.Shard.Slots.Last}}
+	case !j.settled && len(req.Abandoned)+len(req.Undelivered) > 0:
+		return new(wire.Reply) // The node repeats the call, and the leases may by then have gone to another leader.
 	}
 	j.abandon(req.Abandoned)
 	j.shorten(req.Fetch, req.Undelivered)
-	if !j.settled && len(req.Undelivered) > 0 {
-		j.undelivered = append(j.undelivered, req)
-	}
 	for _, jobType := range req.Wanted {
 		j.want(jobType)
 	}
@@ -234,10 +234,6 @@ func (j *Leaser) abandon(fetches []uint64) {
 	for _, fetch := range fetches {
 		j.abandonedAt[fetch] = now
 	}
-	j.releaseAbandoned()
-}
-
-func (j *Leaser) releaseAbandoned() {
 	j.release(func(l lease) bool {
 		_, abandoned := j.abandonedAt[l.fetch]
 		return abandoned

@@ -148,3 +148,22 @@ func TestOneActivationParsesFewModels(t *testing.T) {
 	require.Len(t, r.fetch(lease), 1)
 	require.Equal(t, versions-1, r.work(time.Second))
 }
+
+func TestARevocationEndsOnlyALeaseThatWasRestored(t *testing.T) {
+	r := newRig(t)
+	r.store(1)
+	job := r.fetch(activation("release", 1))
+	held, _ := r.leases.of(job[0])
+	store := func(left time.Duration) {
+		r.commitChanges([]shard.JobChange{{Type: held.jobType, Position: held.position, Stored: true, Lease: new(left.Milliseconds())}})
+		r.leaser.expire(r.clock.Now())
+	}
+	store(-time.Second)
+	require.Empty(t, r.fetch(activation("release", 2)), "the revocation may be that of an earlier fetch")
+
+	r.leases.remove(job[0])
+	store(time.Hour)
+	require.Empty(t, r.fetch(activation("release", 3)))
+	store(-time.Second)
+	require.Equal(t, job, r.fetch(activation("release", 4)))
+}

@@ -18,7 +18,7 @@ import (
 //  1. The leader of the shard that has the slot of a type's name owns its limit. It sees numbers, and no job.
 //  2. A node that has a poll and a source asks it for a permit, and hands out no more jobs than that allows, within PermitLife of asking.
 //     If that takes long, it keeps renewing the permit.
-//  3. The node then settles the permit. One that is never settled counts as used at its end.
+//  3. The node then settles the permit. One that is never settled counts as used at its end, in any of the shards that it was asked for.
 //  4. A permit counts against the rate from its grant until a second after its settlement. So no delay can bunch activations.
 //  5. It counts against maxActive until the shards of its jobs report fewer leases; see tally.go.
 //  6. Nothing is logged. A new leader grants nothing until the permits of earlier ones have ceased to count.
@@ -52,6 +52,8 @@ type permit struct {
 	id    uint64
 	jobs  int
 	until time.Duration
+	// sources has the first and the last slot of each shard that its jobs may come from.
+	sources []uint32
 }
 
 // permits are in the order of their ends.
@@ -65,23 +67,25 @@ func (ps *permits) add(p permit) {
 	ps.jobs += p.jobs
 }
 
-// take removes a permit, and returns its jobs, or zero if it is not there.
-func (ps *permits) take(id uint64) (jobs int) {
+// take removes a permit and returns it. That has no jobs if it is not there.
+func (ps *permits) take(id uint64) (taken permit) {
 	if at := slices.IndexFunc(ps.all, func(p permit) bool { return p.id == id }); at >= 0 {
-		jobs = ps.all[at].jobs
+		taken = ps.all[at]
 		ps.all = slices.Delete(ps.all, at, at+1)
-		ps.jobs -= jobs
+		ps.jobs -= taken.jobs
 	}
-	return jobs
+	return taken
 }
 
-// takeEnded returns how many jobs the permits had that are over.
-func (ps *permits) takeEnded(now time.Duration) (jobs int) {
-	for ; len(ps.all) > 0 && ps.all[0].until <= now; ps.all = ps.all[1:] {
-		jobs += ps.all[0].jobs
+// takeEnded removes the permits that are over, and returns them.
+func (ps *permits) takeEnded(now time.Duration) []permit {
+	n := 0
+	for ; n < len(ps.all) && ps.all[n].until <= now; n++ {
+		ps.jobs -= ps.all[n].jobs
 	}
-	ps.jobs -= jobs
-	return jobs
+	ended := ps.all[:n]
+	ps.all = ps.all[n:]
+	return ended
 }
 
 // permit serves a call about a permit.
@@ -141,22 +145,23 @@ func (l *limiter) advance(limit *api.JobLimit, now time.Duration) {
 	l.tokens = min(l.tokens+rate*(now-l.asOf).Seconds(), 1+rate*smoothOver.Seconds())
 	l.asOf = now
 	l.used.takeEnded(now)
-	if lost := l.open.takeEnded(now); lost > 0 {
-		l.used.add(permit{jobs: lost, until: now + rateWindow})
-		l.active.addAnywhere(lost)
+	for _, lost := range l.open.takeEnded(now) {
+		l.used.add(permit{jobs: lost.jobs, until: now + rateWindow})
+		l.active.addToEach(lost.sources, lost.jobs)
 	}
 }
 
 func (l *limiter) renew(id uint64, now time.Duration) *wire.Allowance {
-	granted := l.open.take(id)
-	if granted > 0 {
-		l.open.add(permit{id, granted, now + permitCounts})
+	p := l.open.take(id)
+	if p.jobs > 0 {
+		p.until = now + permitCounts
+		l.open.add(p)
 	}
-	return &wire.Allowance{Granted: uint32(granted)}
+	return &wire.Allowance{Granted: uint32(p.jobs)}
 }
 
 func (l *limiter) settle(req *wire.Permit, now time.Duration) {
-	granted := l.open.take(req.Id)
+	granted := l.open.take(req.Id).jobs
 	if granted == 0 {
 		return
 	}
@@ -185,6 +190,6 @@ func (l *limiter) grant(req *wire.Permit, now time.Duration) *wire.Allowance {
 		return retryAfter(l.lastAsker - now)
 	}
 	l.tokens -= float64(jobs)
-	l.open.add(permit{req.Id, jobs, now + permitCounts})
+	l.open.add(permit{req.Id, jobs, now + permitCounts, req.Slots})
 	return &wire.Allowance{Granted: uint32(jobs)}
 }

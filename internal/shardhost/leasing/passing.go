@@ -38,11 +38,6 @@ func (j *Leaser) settle(stretches []*wire.PassedLeases) {
 		j.take(passed)
 	}
 	j.leases.recent = recentChanges{}
-	j.releaseAbandoned()
-	for _, call := range j.undelivered {
-		j.shorten(call.Fetch, call.Undelivered)
-	}
-	j.undelivered = nil
 	j.settled = true
 	j.Node.SettleLeases(j.claim)
 	for _, jobType := range slices.Sorted(maps.Keys(j.queues)) {

@@ -67,10 +67,15 @@ func TestANewLeaderOffersNothingUntilItHasTheLeases(t *testing.T) {
 	r.lead()
 	require.False(t, r.supplied["release"])
 	require.Empty(t, r.fetch(activation("release", 4)))
-	r.fetch(&wire.Lease{Abandoned: []uint64{2}})
-	r.fetch(&wire.Lease{Fetch: 3, Undelivered: undelivered})
+	calls := []*wire.Lease{{Abandoned: []uint64{2}}, {Fetch: 3, Undelivered: undelivered}}
+	for _, call := range calls {
+		require.Nil(t, r.leaser.Lease(call).Response, "this leader may never get the leases, so the call has to be repeated")
+	}
 
 	r.settle(r.left)
+	for _, call := range calls {
+		r.fetch(call)
+	}
 	require.Equal(t, abandoned, r.fetch(activation("release", 5)))
 	r.leaser.expire(r.clock.Now() + time.Second)
 	require.Equal(t, undelivered, r.fetch(activation("release", 6)))

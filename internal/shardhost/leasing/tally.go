@@ -65,10 +65,15 @@ func (ts *tallies) add(slot uint32) {
 	}
 }
 
-// addAnywhere is for jobs whose shards are unknown.
-func (ts *tallies) addAnywhere(jobs int) {
+// addToEach is for jobs that may be in any of some shards, which are given by their first and last slots.
+func (ts *tallies) addToEach(shards []uint32, jobs int) {
 	for _, t := range ts.all {
-		ts.raise(t, jobs)
+		for at := 0; at+1 < len(shards); at += 2 {
+			if shards[at] <= t.slots.Last && t.slots.First <= shards[at+1] {
+				ts.raise(t, jobs)
+				break
+			}
+		}
 	}
 }
 

@@ -239,3 +239,43 @@ func TestMaxActiveThroughTheOutageOfACorrelationKeysShard(t *testing.T) {
 	})
 	require.Equal(t, 5, during, "other instances' jobs have waited")
 }
+
+// A shard that is down cannot be counted again, so a permit that was held against it would lower the limit until it is back.
+func TestAPermitThatIsLostWithItsNodeCountsAgainstNoShardWithoutJobs(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 12), func(w *world) {
+		const limit = 5
+		w.deploy(sketched("carrier", carrierModel))
+		w.limitCalls(0, limit)
+		w.queueCalls(1, 0, "big")
+		stop := w.callWorkers(w.completeCall)
+		w.sleep(12 * time.Second)
+		stop()
+		m := w.catalog()
+		needed := slices.Concat(m.Catalog.Replicas, m.Owner(keys.SlotOf(m.Salt, "call")).Replicas)
+		var spare [][]*node
+		for _, p := range m.Shards {
+			if !slices.Contains(needed, p.Replicas[0]) {
+				spare = append(spare, w.nodesOf(m, p.Replicas))
+			}
+		}
+		down := spare[0]
+		via := spare[slices.IndexFunc(spare, func(cell []*node) bool { return !slices.Contains(down, cell[0]) })][0]
+		restart := w.stopAll(record.Kill, down...)
+		w.sleep(5 * time.Second)
+		owner := w.ownerOfCalls()
+		for range 40 {
+			w.exchange(owner, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "carrier", Variables: []byte(`{"priority":0}`)}}})
+		}
+		w.must(len(w.pollCalls(via, 1, time.Millisecond)) == 1, "the node has not heard of the jobs")
+		w.sleep(time.Second)
+		w.meanwhile(0, func() { w.block(record.OneWay, []*node{owner}, []*node{via}, 100*time.Millisecond) }) // It never hears that it has a permit.
+		w.meanwhile(0, func() { w.pollCalls(via, limit, time.Second) })
+		w.sleep(90 * time.Millisecond)
+		defer w.stop(record.Kill, via)()
+		w.sleep(5 * time.Second)
+		got := w.pollFor(owner, "call", limit, 15*time.Second)
+		w.must(got == limit, "a worker got %d jobs", got)
+		restart()
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
 // The worker's node gives up on the shard after a second. A lease that the shard granted later would hide the job for an hour.
@@ -79,4 +80,51 @@ func leaseOutlives(t *testing.T, fault func(w *world, leader *node)) {
 		w.must(response != nil && response.Code == api.Code_OK, "the first worker's result got %v", response)
 	})
 	require.Zero(t, again, "the job was handed out again")
+}
+
+// The worker's node is cut off while activations are being stored, for longer than any of its calls waits.
+func TestAJobWhoseActivationReachedNoWorkerIsFreeUnderEveryLeader(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"fenced", "limited"} {
+		eachSeed(t, kind, func(t *testing.T, seed uint64) {
+			const jobs = 1500
+			runScript(t, reliablePlan(seed, 3), func(w *world) {
+				w.deploy(sketched("carrier", carrierModel))
+				if kind == "limited" {
+					w.limitCalls(0, jobs)
+				}
+				w.queueCalls(jobs, 0, "a")
+				via := w.nodes[0]
+				got := map[uint64]bool{}
+				take := func(most int32) {
+					for _, job := range w.poll(via, &api.ActivateJobs{Type: "call", MaxJobs: most, Timeout: time.Hour.Milliseconds(), RequestTimeout: 1000, WithLease: kind == "fenced"}) {
+						got[job.Key] = true
+					}
+				}
+				for _, outage := range []time.Duration{7 * time.Second, 1500 * time.Millisecond, 7 * time.Second, 15 * time.Second} {
+					w.sleep(5 * time.Second)
+					workers := taskGroup{scheduler: &w.scheduler}
+					for range 4 {
+						workers.spawn(func() {
+							for until := w.now + 60*time.Millisecond; w.now < until; {
+								take(2)
+							}
+						})
+					}
+					w.sleep(w.between(40*time.Millisecond, 50*time.Millisecond))
+					w.block(record.Partition, []*node{via}, w.others(via), outage)
+					w.must(w.eventually(time.Minute, workers.idle), "a worker never ended")
+				}
+				w.sleep(15 * time.Second)
+				for _, n := range w.nodes {
+					w.stopAsPlanned(record.Kill, n)()
+					w.must(w.eventually(time.Minute, n.ready), "%s is not ready", n)
+				}
+				for until := w.now + 30*time.Second; len(got) < jobs && w.now < until; {
+					take(100)
+				}
+				w.must(len(got) == jobs, "the worker got %d of %d jobs", len(got), jobs)
+			})
+		})
+	}
 }
