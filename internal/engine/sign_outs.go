@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -18,6 +19,14 @@ func (e *Engine) SignOut(entry *record.SignOut, done func([]*record.SignOut, err
 // SignOutsAfter reads that list from a sequence number on. It is safe on any goroutine.
 func (e *Engine) SignOutsAfter(sequence uint64, done func([]*record.SignOut, error)) {
 	e.callSignOuts(wire.Call_READ, catalog.SignOutsQuery(sequence), done)
+}
+
+// RestoredAt returns when the cluster began from a backup, which has no sign-outs, or else the zero time. It is safe on any goroutine.
+func (e *Engine) RestoredAt() time.Time {
+	if m := e.catalog.Map(); m.Restored() != nil {
+		return time.UnixMilli(m.Changes[0].FoundedAt)
+	}
+	return time.Time{}
 }
 
 func (e *Engine) callSignOuts(kind wire.Call_Kind, body []byte, done func([]*record.SignOut, error)) {

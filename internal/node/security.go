@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/gateway/serve"
@@ -114,7 +115,11 @@ func (c *Config) clientRules(ctx context.Context) (rules clientRules, err error)
 		}
 	}
 	if c.Auth.Guarded() {
-		guard, err := auth.NewGuard(ctx, c.Auth, c.Logger)
+		config := c.Auth
+		if c.Data != "" {
+			config.SignOutsFile = filepath.Join(c.Data, "sign-outs")
+		}
+		guard, err := auth.NewGuard(ctx, config, c.Logger)
 		if err != nil {
 			return rules, err
 		}

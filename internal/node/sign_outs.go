@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -18,3 +19,5 @@ func (l signOutList) Add(ctx context.Context, entry *record.SignOut) error {
 func (l signOutList) After(ctx context.Context, sequence uint64) ([]*record.SignOut, error) {
 	return await(ctx, func(done func([]*record.SignOut, error)) { l.engine.SignOutsAfter(sequence, done) })
 }
+
+func (l signOutList) RestoredAt() time.Time { return l.engine.RestoredAt() }

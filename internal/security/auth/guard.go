@@ -31,6 +31,8 @@ type Config struct {
 	ClientID, ClientSecret, ConsoleURL string
 	// Scopes has spaces between them.
 	Scopes string
+	// SignOutsFile, if set, keeps the node's copy of the sign-outs through a restart.
+	SignOutsFile string
 
 	// keysInterval is how often the provider's keys are fetched, and keysLife for how long they count. Only tests set them.
 	keysInterval, keysLife time.Duration
@@ -57,6 +59,9 @@ type grant struct {
 	until time.Time
 	// claims identifies a token of the provider, however its signature is spelled.
 	claims digest
+	// issuedAt is zero if the token does not say. maySignOut is true if it may be a person's, from the console.
+	issuedAt   time.Time
+	maySignOut bool
 }
 
 // NewGuard follows the file of tokens and the provider's keys until ctx ends. It does not wait for the

@@ -66,7 +66,10 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 	case c.Audience == "":
 		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
 	}
-	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4), signOuts: newSignOuts()}
+	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
+	if p.signOuts, err = loadSignOuts(c.SignOutsFile); err != nil {
+		logger.Warn("cannot read this node's copy of the sign-outs, so it depends on the catalog's", "error", err)
+	}
 	p.keys.Store(new(keySet))
 	p.web = issuer.Client(providerTimeout)
 	return p, nil
@@ -82,7 +85,7 @@ func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 		}
 	}
 	g, err := p.recallOrCheck(ctx, token)
-	if err == nil && p.signOuts.has(g) {
+	if err == nil && p.signOuts.refuses(ctx, g) {
 		return grant{}, errSignedOut
 	}
 	return g, err
@@ -122,13 +125,23 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	}
 	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
 	case expired:
-		return grant{}, errExpired
+		return grant{claims: sha256.Sum256(payload)}, errExpired
 	case errors.Is(err, errProviderSilent):
 		return grant{}, errProviderSilent
 	case err != nil:
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
 	}
-	return grant{p.rolesOf(claims), nameIn(claims), genuine.Expiry, sha256.Sum256(payload)}, nil
+	return grant{p.rolesOf(claims), nameIn(claims), genuine.Expiry, sha256.Sum256(payload), genuine.IssuedAt, p.mayBeOfConsole(claims)}, nil
+}
+
+// mayBeOfConsole is false if a token names another client, under any of the claims that providers use for that.
+func (p *provider) mayBeOfConsole(claims map[string]any) bool {
+	for _, claim := range []string{"azp", "client_id", "cid", "appid"} {
+		if client, _ := claims[claim].(string); client != "" {
+			return client == p.ClientID
+		}
+	}
+	return true
 }
 
 // refuseLookalikes refuses a claim such as AUD. The verifier matches names without regard to case, so it may have judged that in place of aud.

@@ -6,9 +6,9 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"html"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -109,7 +109,7 @@ func (s *SignIn) begin(w http.ResponseWriter, r *http.Request) {
 	}
 	client, err := s.client(r.Context())
 	if err != nil {
-		failSignIn(w, err)
+		s.failSignIn(w, err)
 		return
 	}
 	state := rand.Text()
@@ -144,7 +144,7 @@ func (s *SignIn) finish(w http.ResponseWriter, r *http.Request) {
 		})
 	}
 	if err != nil {
-		failSignIn(w, err)
+		s.failSignIn(w, err)
 		return
 	}
 	// Only a tenant and a fragment are added, so nobody can use this to send a browser elsewhere.
@@ -157,16 +157,20 @@ func (s *SignIn) finish(w http.ResponseWriter, r *http.Request) {
 
 // renew trades the refresh token for a new token.
 func (s *SignIn) renew(w http.ResponseWriter, r *http.Request) {
-	refreshToken, _ := url.QueryUnescape(cookieValue(r, refreshCookie))
-	if refreshToken == "" {
-		failSignIn(w, errors.New("there is no session to renew"))
+	refreshToken := refreshTokenOf(r)
+	if refreshToken == "" || s.isSignedOut(refreshToken) {
+		s.failSignIn(w, errors.New("there is no session to renew"))
 		return
 	}
 	err := s.redeem(w, r, func(ctx context.Context, client *oauth2.Config) (*oauth2.Token, error) {
-		return client.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+		tokens, err := client.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+		if err == nil {
+			err = s.refuseIfSignedOut(refreshToken, tokens)
+		}
+		return tokens, err
 	})
 	if err != nil {
-		failSignIn(w, err)
+		s.failSignIn(w, err)
 		return
 	}
 	w.WriteHeader(http.StatusNoContent)
@@ -181,19 +185,14 @@ func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context
 	if err != nil {
 		return err
 	}
-	// A provider may know either way to authenticate a client. One that has judged the grant must not be sent it again, or it may take it for stolen.
 	var tokens *oauth2.Token
-	styles := []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
-	if client.ClientSecret == "" {
-		slices.Reverse(styles)
-	}
-	for _, style := range styles {
+	err = s.inEitherStyle(func(style oauth2.AuthStyle) (tryOther bool, err error) {
 		client.Endpoint.AuthStyle = style
 		tokens, err = ask(context.WithValue(r.Context(), oauth2.HTTPClient, s.provider.web), client)
-		if refusal, answered := errors.AsType[*oauth2.RetrieveError](err); !answered || refusal.ErrorCode == "invalid_grant" {
-			break
-		}
-	}
+		// A provider that has judged the grant must not be sent it again, or it may take it for stolen.
+		refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
+		return answered && refusal.ErrorCode != "invalid_grant", err
+	})
 	if err != nil {
 		return fmt.Errorf("the provider gave no token: %w", err)
 	}
@@ -206,6 +205,19 @@ func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context
 		s.setCookie(w, refreshCookie, refreshToken)
 	}
 	return nil
+}
+
+// inEitherStyle makes a request of the client's. A provider may know either way to authenticate that, and may refuse both at once.
+func (s *SignIn) inEitherStyle(request func(oauth2.AuthStyle) (tryOther bool, _ error)) error {
+	first, second := oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams
+	if s.provider.ClientSecret == "" {
+		first, second = second, first
+	}
+	tryOther, err := request(first)
+	if tryOther {
+		_, err = request(second)
+	}
+	return err
 }
 
 // choose returns the access token if it gives a role, or else the ID token. Some providers' access tokens
@@ -229,8 +241,12 @@ func (s *SignIn) choose(ctx context.Context, tokens *oauth2.Token) (string, erro
 	return "", fmt.Errorf("no token can be used: %w", reasons)
 }
 
-// failSignIn answers in plain text, because a person reads it. The status is not 401, which would make the
+// failSignIn answers with a page, because a person reads it. The status is not 401, which would make the
 // browser ask for a password.
-func failSignIn(w http.ResponseWriter, err error) {
-	http.Error(w, "You are not signed in: "+err.Error()+"\nGo back to the console to try again.", http.StatusBadRequest)
+func (s *SignIn) failSignIn(w http.ResponseWriter, err error) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'")
+	w.WriteHeader(http.StatusBadRequest)
+	fmt.Fprintf(w, `<!doctype html><title>Not signed in</title><p>You are not signed in: %s<p><a href="%s">Go back to the console</a> to try again.`,
+		html.EscapeString(err.Error()), html.EscapeString(s.console.String()))
 }

@@ -54,7 +54,7 @@ func (p *Provider) redeem(w http.ResponseWriter, r *http.Request, life time.Dura
 	_ = json.NewEncoder(w).Encode(map[string]any{
 		"token_type": "Bearer", "expires_in": int(life.Seconds()), "refresh_token": refreshToken,
 		"access_token": p.Sign(map[string]any{
-			"jti": rand.Text(), "preferred_username": l.name, "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + l.role}, "groups": strings.Fields(l.group),
+			"jti": rand.Text(), "iat": time.Now().Unix(), "preferred_username": l.name, "exp": time.Now().Add(life).Unix(), "roles": []string{"millrace:" + l.role}, "groups": strings.Fields(l.group),
 		}),
 	})
 }

@@ -41,6 +41,8 @@ type Provider struct {
 	KeysMoved atomic.Bool
 	// Served, if set, is called when a request for the keys has its answer, and before that is sent.
 	Served atomic.Pointer[func(*http.Request)]
+	// Revoking, if set, is called before a token is revoked, and says whether to do that.
+	Revoking atomic.Pointer[func(*http.Request) bool]
 	// Granted counts the tokens that clients have fetched.
 	Granted atomic.Int64
 
@@ -66,6 +68,10 @@ func Start(t *testing.T, life time.Duration) *Provider {
 		case r.URL.Path == TokenPath:
 			p.grant(w, r, life)
 		case r.URL.Path == revocationPath:
+			if admits := p.Revoking.Load(); admits != nil && !(*admits)(r) {
+				http.Error(w, `{"error":"invalid_client"}`, http.StatusUnauthorized)
+				return
+			}
 			p.logins.Delete(r.FormValue("token"))
 		case !p.KeysMoved.Load() && r.URL.Path == "/.well-known/openid-configuration":
 			_ = json.NewEncoder(w).Encode(map[string]string{
