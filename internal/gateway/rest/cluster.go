@@ -75,7 +75,7 @@ type JobQueue struct {
 	Counting  bool     `json:"counting,omitempty" doc:"The first count is not finished, so there are more."`
 	OldestAge int64    `json:"oldestAge" doc:"Milliseconds since the oldest was queued."`
 	Idle      int64    `json:"idle" doc:"Milliseconds that jobs have been waiting since a worker last asked for them."`
-	Unserved  bool     `json:"unserved" doc:"It has been idle for a minute, and no worker holds a job of its type."`
+	Unserved  bool     `json:"unserved" doc:"It has been idle for a minute. A worker that holds a job of its type has died, or has no room for more."`
 	Workers   []string `json:"workers" doc:"The names of up to 20 workers that have polled in the last 70 s."`
 	Held      uint64   `json:"held,omitempty" doc:"The jobs of this type that workers hold. A busy worker may not poll."`
 	TenantID  string   `json:"tenantId,omitempty" doc:"Left out for the default tenant."`

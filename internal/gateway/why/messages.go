@@ -25,9 +25,6 @@ func (q *inquiry) message(w wait) *Finding {
 	f.Advice = "Ask its sender whether it was published with exactly that name and key."
 	q.addPublished(w, f)
 	q.addUntaken(w, f)
-	if f.Cause != w.Kind {
-		f.particulars += " " + w.CorrelationKey
-	}
 	return f
 }
 

@@ -15,7 +15,6 @@ func (q *inquiry) afterFailure(w wait, f *Finding) *Finding {
 	}
 	for _, failure := range q.events(w.instance, w.FailedVersion, 1) {
 		f.say("An attempt failed %s ago. Its error was %.500q.", span(w.instance.ReadAt-failure.Time), failure.ErrorMessage)
-		f.particulars += failure.ErrorMessage
 	}
 	if !f.Trouble {
 		f.blame("JOB_FAILED", fmt.Sprintf("Fix what made the job fail. It gets an incident once its retries, now %d, are used up.", w.Retries))

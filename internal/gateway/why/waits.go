@@ -83,10 +83,24 @@ func (w wait) finding(format string, args ...any) *Finding {
 		place = "between two steps"
 	}
 	text := fmt.Sprintf("%q %s %s for %s, for %s.", view.Definition.ProcessId, verb, place, span(w.instance.ReadAt-w.Since), fmt.Sprintf(format, args...))
-	return &Finding{Cause: w.Kind, Instance: view, ElementID: w.ElementId, Since: w.Since, Text: text, particulars: w.Name}
+	return &Finding{Cause: w.Kind, Instance: view, ElementID: w.ElementId, Since: w.Since, Text: text, particulars: particularsOf(format, args)}
 }
 
-func (f *Finding) say(format string, args ...any) { f.Text += " " + fmt.Sprintf(format, args...) }
+func (f *Finding) say(format string, args ...any) {
+	f.Text += " " + fmt.Sprintf(format, args...)
+	f.particulars += particularsOf(format, args)
+}
+
+func particularsOf(format string, args []any) string {
+	for _, arg := range args {
+		switch arg.(type) {
+		case elapsed, uint64:
+		default:
+			format += fmt.Sprintf("%#v", arg)
+		}
+	}
+	return format
+}
 
 // blame turns a finding into one of trouble.
 func (f *Finding) blame(cause, advice string) {
@@ -171,20 +185,37 @@ func (q *inquiry) job(w wait) *Finding {
 		f.Advice = "If that worker has died, the job is offered again then."
 		return f
 	}
-	if queue := q.queueOf(w); queue != nil && (queue.Unserved() || len(queue.Workers) == 0 && queue.Held == 0) {
-		// A shard forgets its workers along with its last job, so only the time in which jobs have waited is certain.
-		f.say("No worker has asked for such jobs for at least %s.", span(queue.Idle))
-		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
-		return f
-	}
 	f.say("No worker holds it at the moment.")
 	if w.Priority != 0 {
 		f.say("Its priority is %d, which `millrace prioritize %d` can change.", w.Priority, w.Key)
 	}
 	f.Advice = "`millrace queues` shows whether the workers keep up."
+	queue := q.queueOf(w)
 	if limit := q.limitOf(w); limit != nil {
 		f.say("Jobs of this type are limited to %s.", limit.InWords())
-		f.Advice = "`millrace queues` shows how many are waiting, and `millrace job-limits set` changes the limit."
+		isFull := limit.MaxActive > 0 && queue.GetHeld() >= uint64(limit.MaxActive)
+		if isFull || limit.PerSecond > 0 {
+			f.Advice = "`millrace queues` shows how many are waiting, and `millrace job-limits set` changes the limit."
+		}
+	}
+	if queue == nil {
+		return f
+	}
+	if queue.Held > 0 {
+		f.say("Workers hold %d of this type.", queue.Held)
+	}
+	switch {
+	case queue.Unserved() || len(queue.Workers) == 0 && queue.Held == 0:
+		// A shard forgets its workers along with its last job, so only the time in which jobs have waited is certain.
+		f.say("No worker has asked for such jobs for at least %s.", span(queue.Idle))
+		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
+		if queue.Held > 0 {
+			f.Advice = "The workers that hold jobs have died, or have no room for more. Check them, or start another."
+		}
+	case len(queue.Workers) == 0:
+		f.say("No worker is known to have asked for such jobs in the last minute.")
+	default:
+		f.say("A worker last asked for such jobs %s ago.", span(queue.Unasked))
 	}
 	return f
 }

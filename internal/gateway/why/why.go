@@ -48,7 +48,7 @@ type Finding struct {
 	Count     int
 	// Text says what is the case, and Advice, which may be empty, what to do.
 	Text, Advice string
-	// particulars tell it from others of its cause, as an error's text does.
+	// particulars tell it from others of its cause. They are all that it says, but for lengths of time and the engine's keys.
 	particulars string
 }
 
@@ -297,16 +297,19 @@ func (q *inquiry) summarize(id string, roots []*api.Instance) string {
 	return subject + " is waiting, and no fault was found."
 }
 
+// An elapsed is a length of time in words.
+type elapsed string
+
 // span puts some milliseconds into the largest unit of which they are at least two.
-func span(millis int64) string {
+func span(millis int64) elapsed {
 	d := time.Duration(min(max(millis, 0), int64(100*365*24*time.Hour/time.Millisecond))) * time.Millisecond
 	for _, unit := range []struct {
 		size time.Duration
 		name string
 	}{{24 * time.Hour, "days"}, {time.Hour, "hours"}, {time.Minute, "minutes"}, {time.Second, "seconds"}} {
 		if d >= 2*unit.size {
-			return fmt.Sprintf("%d %s", d.Round(unit.size)/unit.size, unit.name)
+			return elapsed(fmt.Sprintf("%d %s", d.Round(unit.size)/unit.size, unit.name))
 		}
 	}
-	return fmt.Sprintf("%d ms", d.Milliseconds())
+	return elapsed(fmt.Sprintf("%d ms", d.Milliseconds()))
 }

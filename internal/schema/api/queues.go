@@ -15,8 +15,9 @@ const (
 	UnlistedTypes = ""
 )
 
-// Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile or is busy with one.
-func (q *JobQueue) Unserved() bool { return q.Idle >= unservedAfter && q.Held == 0 }
+// Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile.
+// A lease is no sign of a worker, since most that die do so in the middle of a job.
+func (q *JobQueue) Unserved() bool { return q.Idle >= unservedAfter }
 
 // knowsUnasked reports whether Unasked is set. A shard knows it only while it has jobs, so a worker that has taken
 // a shard's last job is known only to the node that it polled.

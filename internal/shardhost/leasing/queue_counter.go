@@ -110,8 +110,9 @@ func (c *queueCounter) report(now time.Duration) []*api.JobQueue {
 		idle := min(age, (now - max(q.offeredAt, q.askedAt)).Milliseconds())
 		unasked := (now - q.askedAt).Milliseconds()
 		if q.askedAt == c.leader.electedAt {
-			// An election is no sign of a worker. One that asked an earlier leader is reported by the node that it polled.
-			idle = age
+			// An election is no sign of a worker. One that asked an earlier leader is reported by the node that it polled,
+			// but only for a minute or so. Of any time before that and before the election, nothing is known.
+			idle = min(age, max(unasked, time.Minute.Milliseconds()))
 			unasked = max(age, unasked)
 		}
 		report = append(report, &api.JobQueue{
