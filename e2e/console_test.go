@@ -29,7 +29,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		"migrate.spec.ts": {Nodes: 1}, "tasks.spec.ts": {Nodes: 1, Flags: []string{"--documents", t.TempDir()}}, "dialogs.spec.ts": {Nodes: 1}, "truth.spec.ts": {Nodes: 1},
 		"elections.spec.ts": {Nodes: 3}, "durations.spec.ts": {Nodes: 1}, "offers.spec.ts": {Nodes: 1}, "tenants.spec.ts": withSignIn(t),
 		"races.spec.ts": {Nodes: 1}, "explain.spec.ts": {Nodes: 1}, "addresses.spec.ts": withSignIn(t), "feel.spec.ts": {Nodes: 1},
-		"hold.spec.ts": {Nodes: 1},
+		"hold.spec.ts": {Nodes: 1}, "lists.spec.ts": {Nodes: 3}, "one-set.spec.ts": {Nodes: 1, Flags: []string{"--documents", t.TempDir()}},
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)

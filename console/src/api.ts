@@ -38,11 +38,20 @@ export function parseJSON(text: string) {
 /** session announces "renewed", and "ended" when the user has to sign in, which only a node with an OIDC client asks for. */
 export const session = Object.assign(new EventTarget(), { offered: false });
 
+/**
+ * changeSession lets one window at a time change the cookies that all share, so that no renewal can undo a sign-out.
+ * A page without TLS has no locks, and no sign-in either.
+ */
+export function changeSession(method: string, path: string): Promise<Response> {
+  const send = () => fetch(path, { method, signal: AbortSignal.timeout(timeout) });
+  return navigator.locks?.request("millrace-session", send) ?? send();
+}
+
 let renewal: Promise<boolean> | undefined;
 
 /** renew asks for a new token. Calls that fail together share one request, because a refresh token may be good only once. */
 function renew() {
-  renewal ??= fetch("sign-in/renewal", { method: "POST", signal: AbortSignal.timeout(timeout) })
+  renewal ??= changeSession("POST", "sign-in/renewal")
     .then(
       (reply) => reply.ok,
       () => false,

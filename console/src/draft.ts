@@ -5,7 +5,7 @@ export type Path = (string | number)[];
 
 type Container = Record<string | number, unknown>;
 
-const isContainer = (value: unknown): value is Container =>
+export const isContainer = (value: unknown): value is Container =>
   typeof value === "object" && value !== null && !JSON.isRawJSON?.(value);
 
 const memberOf = (value: unknown, step: string | number) =>
@@ -21,12 +21,15 @@ export function withValue(root: unknown, [step, ...rest]: Path, value: unknown):
   return { ...(isContainer(root) && !Array.isArray(root) && root), [step]: inner };
 }
 
-/** isVacant says that nothing is at a path, and that nothing would have to be replaced to put a value there. */
-function isVacant(root: unknown, [step, ...rest]: Path): boolean {
-  if (root === undefined) return true;
+/** isVacant says that nothing is at a path, and that nothing would have to be replaced to put a value there, or only a null. */
+export function isVacant(root: unknown, [step, ...rest]: Path, overNull = false): boolean {
+  if (root === undefined || (overNull && root === null && step !== undefined)) return true;
   if (step === undefined || !isContainer(root) || Array.isArray(root) !== (typeof step === "number")) return false;
-  return isVacant(memberOf(root, step), rest);
+  return isVacant(memberOf(root, step), rest, overNull);
 }
+
+/** isEmpty is true of what a field has when nothing has been entered. */
+export const isEmpty = (value: unknown) => (Array.isArray(value) ? value.length === 0 : !value && value !== 0);
 
 export const isSame = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
 
@@ -131,7 +134,8 @@ export class Draft {
     const entered = (path: Path) => (selections.includes(path) ? this.selection(exactAt(path), path) : exactAt(path));
     const lay = (root: unknown, path: Path) => withValue(root, path, entered(path));
     const edited = changed.reduce(lay, this.stored);
-    return fields.filter((path) => isVacant(edited, path)).reduce(lay, edited) as Variables;
+    const filled = fields.filter((path) => isVacant(edited, path, !isEmpty(exactAt(path)))).reduce(lay, edited);
+    return fields.filter((path) => isVacant(filled, path)).reduce(lay, filled) as Variables;
   }
 
   /** selection returns the options that are chosen, and the stored items that the form did not offer. */

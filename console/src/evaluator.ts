@@ -37,16 +37,12 @@ export class Evaluator {
   private questions = new Map<string, Question>();
   private earlier = new Map<string, Question>();
 
-  /** exactly replaces the numbers that the form holds as floats. context has all that the expression could see. */
-  constructor(
-    private readonly engine: Engine,
-    private readonly exactly: (variables: Context, context: Context) => Context,
-  ) {}
+  constructor(private readonly engine: Engine) {}
 
   /** answerTo returns nothing if the node has yet to be asked. Two owners never share an answer, which may be random. */
   answerTo(expression: string, context: Context, owner?: Path): Answer | undefined {
     const names = [...mentionedNames(expression)].filter((name) => Object.hasOwn(context, name));
-    const variables = this.exactly(Object.fromEntries(names.map((name) => [name, context[name]])), context);
+    const variables = Object.fromEntries(names.map((name) => [name, context[name]]));
     const key = JSON.stringify([expression, variables, owner]);
     const question = this.questions.get(key) ?? this.earlier.get(key) ?? { expression, variables };
     this.questions.set(key, question);

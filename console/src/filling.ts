@@ -1,31 +1,15 @@
-// Only this module, computed.ts, language.ts and strict-fields.ts know form-js. They are loaded with the first form.
+// Only this module and those that it imports know form-js. They are loaded with the first form.
 import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
 import { parseJSON } from "./api";
-import { compute, exactVariables, IdleField } from "./computed";
+import { compute, IdleField } from "./computed";
 import { endpoints, type Uploader } from "./documents";
-import { Draft, exactOptions, forFormJS, isSame, mapLeaves, valueAt, type Path } from "./draft";
+import { Draft, exactOptions, forFormJS, valueAt, withValue, type Path } from "./draft";
 import { Evaluator, type Engine } from "./evaluator";
 import { Language } from "./language";
+import { filesOf, newPicker, Uploads } from "./picker";
 import type { Variables } from "./replies";
-import { inputProblem, isUnreadable, momentProblems, newNumberField, noteTyping } from "./strict-fields";
-
-/** A FieldInstance is a field on the screen. One in a list has an instance for each item. */
-interface FieldInstance {
-  id: string;
-  valuePath: Path;
-  indexes?: Record<string, number>;
-}
-
-interface Field {
-  type: string;
-  disabled?: boolean;
-  readonly?: unknown;
-  timeInterval?: number;
-  expression?: string;
-  computeOn?: string;
-  valuesKey?: string;
-  valuesExpression?: string;
-}
+import { inputProblem, isUnreadable, MomentField, momentProblems, newNumberField, noteTyping } from "./strict-fields";
+import { Values, type Field, type FieldInstance, type Unshown } from "./values";
 
 interface ListChange {
   dataPath: Path;
@@ -45,14 +29,14 @@ class InvalidExpression extends Error {
 
 const retryPause = 2000;
 
-const pathsOf = (instances: FieldInstance[]) => instances.map((instance) => instance.valuePath);
-
 const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
 
 /** A Filling is a deployed form on the screen. */
 export class Filling {
   private readonly form: Form;
-  private given: Variables = {};
+  /** values exists once the form has been imported. */
+  private values!: Values;
+  private readonly uploads: Uploads;
   private readonly evaluator: Evaluator;
   private readonly language: Language;
   /** settling is the evaluation that is under way. It takes in the changes that are made meanwhile. */
@@ -61,8 +45,8 @@ export class Filling {
   private isDestroyed = false;
   /** edits counts the changes of the form's data, but for those of computed fields. */
   private edits = 0;
-  /** onProblem is told why the form's values are not up to date, or that they are again. */
-  onProblem = (_?: Error) => {};
+  /** onSettled is called when an evaluation has ended. problem then says why the values are not up to date, if they are not. */
+  onSettled = () => {};
   problem?: Error;
   private draft = new Draft({}, {});
   /** touched has the elements of the fields that the user has pressed or typed in. */
@@ -75,10 +59,11 @@ export class Filling {
     private readonly container: HTMLElement,
     private readonly buttons: Record<string, () => void>,
     engine: Engine,
-    private readonly upload: Uploader,
+    upload: Uploader,
   ) {
-    this.evaluator = new Evaluator(engine, (...all) => exactVariables(this.form, this.draft, ...all));
-    this.language = new Language(this.evaluator);
+    this.evaluator = new Evaluator(engine);
+    this.language = new Language(this.evaluator, (...all) => this.values.question(...all));
+    this.uploads = new Uploads(upload, (replace) => this.replaceFiles(replace));
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
     const services = {
       expressionLanguage: ["value", this.language],
@@ -93,6 +78,8 @@ export class Filling {
       newNumberField((path, shown) => this.draft.exactAt(path, shown)),
     );
     kinds.register("expression", IdleField);
+    kinds.register("datetime", MomentField);
+    kinds.register("filepicker", newPicker(this.uploads));
     const validator = this.form.get<{ validateFieldInstance(instance: FieldInstance, value: unknown): string[] }>("validator");
     const validate = validator.validateFieldInstance.bind(validator);
     validator.validateFieldInstance = (instance, value) => {
@@ -102,11 +89,12 @@ export class Filling {
   }
 
   async show(schema: string, variables: Variables) {
-    this.given = variables;
     const exactSchema = parseJSON(schema);
     const bus = this.form.get<{ on<E>(type: string, listener: (event: E) => void): void }>("eventBus");
-    bus.on("import.done", () => {
+    bus.on<{ error?: Error }>("import.done", ({ error }) => {
+      if (error) return;
       this.draft = new Draft(variables, structuredClone(this.form._getState().data));
+      this.values = new Values(this.form, this.draft, variables);
       this.language.optionExpressions = new Set(
         this.fields()
           .getAll()
@@ -143,34 +131,31 @@ export class Filling {
     await this.follow();
   }
 
-  /**
-   * entries returns the variables that the form has changed. To send another would undo what has been written to it meanwhile.
-   * It marks the fields that are not valid, and throws if there are any.
-   */
+  /** entries returns the variables that the form has changed. It marks the fields that are not valid, and throws if there are any. */
   async entries(): Promise<Variables> {
-    while (this.settling) await this.follow();
-    this.evaluator.forgetTime();
-    await this.settle(["change", "presubmit"]);
-    const { data, errors, files } = this.form.submit();
-    if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
-    const enabled = this.instances().filter((instance) => !this.fieldOf(instance).disabled);
-    const selections = enabled.filter((instance) => this.isSelection(instance));
-    const result = await this.withDocuments(this.draft.result(data, pathsOf(enabled), pathsOf(selections)), files);
-    return Object.fromEntries(Object.entries(result).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))));
+    const files = () => this.values.pathsOf("filepicker").flatMap((path) => filesOf(valueAt(this.values.all, path)));
+    do {
+      while (this.settling) await this.follow();
+      await this.uploads.finish(files());
+      while (this.settling) await this.follow();
+      this.evaluator.forgetTime();
+      await this.settle(["change", "presubmit"]);
+    } while (files().some((item) => this.uploads.of(item)));
+    if (Object.keys(this.form.validate()).length > 0)
+      throw new Error("some fields are missing or not valid: correct those that are marked");
+    return this.values.changes();
   }
 
-  /** namesRead returns those of the variables on which the entries may depend, or nothing if that is all of them. */
-  namesRead() {
-    const names = this.language.namesRead();
-    // A field in a list reads its item without naming the list.
-    const lists = pathsOf(this.instances()).filter((path) => path.some((step) => typeof step === "number"));
-    return names?.some((name) => /^_?(this|parent)_?$/.test(name)) ? [...names, ...lists.map(([name]) => String(name))] : names;
-  }
+  namesRead = () => this.values.namesRead();
+
+  unshown = (): Unshown[] => this.values.unshown;
+
+  hasErrors = () => Object.keys(this.form._getState().errors).length > 0;
 
   /** renew shows the values that another client has given some variables, and computes with them. */
   async renew(changed: Variables) {
-    this.given = { ...this.given, ...changed };
-    const fresh = this.form._getInitializedFieldData(forFormJS(this.given));
+    this.values.given = { ...this.values.given, ...changed };
+    const fresh = this.form._getInitializedFieldData(forFormJS(this.values.given));
     const shown = () => Object.fromEntries(Object.keys(changed).map((name) => [name, structuredClone(fresh[name])]));
     for (const [name, value] of Object.entries(shown())) this.draft.renew(name, changed[name], value);
     this.language.forgetPlaces();
@@ -187,14 +172,16 @@ export class Filling {
     this.form.destroy();
   }
 
-  /** withDocuments uploads the files for which a picker's value stands, and puts the list of their references in its place. */
-  private async withDocuments(result: Variables, files: Map<string, File[]>) {
-    if (files.size === 0) return result;
-    const used = new Set<unknown>();
-    mapLeaves(result, (leaf) => used.add(leaf));
-    const references = new Map<unknown, unknown[]>();
-    for (const [key, picked] of files) if (used.has(key)) references.set(key, await Promise.all(picked.map(this.upload)));
-    return mapLeaves(result, (leaf) => references.get(leaf) ?? leaf) as Variables;
+  private replaceFiles(replace: (item: unknown) => unknown) {
+    if (this.isDestroyed) return;
+    this.values.update();
+    let { data } = this.form._getState();
+    for (const path of this.values.pathsOf("filepicker")) {
+      const files = valueAt(data, path);
+      if (Array.isArray(files)) data = withValue(data, path, files.map(replace)) as Variables;
+    }
+    this.form._setState({ data });
+    this.noteEdit();
   }
 
   private noteEdit() {
@@ -213,7 +200,8 @@ export class Filling {
     const end = (problem?: Error) => {
       this.settling = undefined;
       this.container.removeAttribute("aria-busy");
-      this.onProblem((this.problem = problem));
+      this.problem = problem;
+      this.onSettled();
       if (!problem) return;
       if (!(problem instanceof InvalidExpression)) this.retry = window.setTimeout(() => this.follow(), retryPause);
       throw problem;
@@ -233,24 +221,38 @@ export class Filling {
     for (let changes = 0; !this.isDestroyed;) {
       const { edits } = this;
       const hadOptions = language.offersOptions;
+      this.values.update();
       evaluator.beginRound();
       language.refusals.clear();
       await this.redraw();
       if (hadOptions) await this.redraw();
       const fields = this.computedFields(occasions);
-      const changed = compute(this.form, this.draft, language, fields);
+      if (this.isDestroyed) return;
+      // The fields that have appeared or gone change the values, so nothing is computed from those that were asked about.
+      const changed = this.values.update() || compute(this.form, this.draft, this.values, language, fields);
       if (occasions.includes("presubmit")) this.form.validate();
+      else this.validateMarked();
       const isQuiet = !(await evaluator.askNode()) && !changed && edits === this.edits;
       if (isQuiet && hadOptions) break;
       language.offersOptions = isQuiet;
       changes = edits === this.edits ? changes + Number(changed) : 0;
       // A chain of fields needs a round for each, and so does one whose results reveal further fields.
-      if (changes > 2 * (fields.length + this.fields().getAll().length))
-        throw new InvalidExpression("the form's computed fields use each other, and never come to a result");
+      if (changes > 3 * (fields.length + this.fields().getAll().length))
+        throw new InvalidExpression("the form's computed fields or conditions use each other, and never come to a result");
     }
     this.container.querySelectorAll(".fjs-form-field").forEach((element) => this.settled.add(element));
     for (const { expression, refusal } of language.refusals)
       throw new InvalidExpression(`the form's expression ${expression} has no result, because ${refusal}`);
+  }
+
+  /** validateMarked takes the error from a field that has become valid or hidden, also through a change of another. */
+  private validateMarked() {
+    const marked = this.form._getState().errors;
+    if (!this.hasErrors()) return;
+    const found = this.form.validate();
+    const paths = this.instances().map(({ id, indexes = {} }) => [id, ...Object.values(indexes)]);
+    const remaining = paths.filter((path) => valueAt(marked, path) && valueAt(found, path));
+    this.form._setState({ errors: remaining.reduce<unknown>((all, path) => withValue(all, path, valueAt(found, path)), {}) });
   }
 
   private computedFields(occasions: string[]) {
@@ -282,6 +284,10 @@ export class Filling {
 
   private fieldOf({ id }: FieldInstance) {
     return this.fields().get(id);
+  }
+
+  private heldBy({ valuePath }: FieldInstance) {
+    return valueAt(this.form._getState().data, valuePath);
   }
 
   private isSelection(instance: FieldInstance) {
@@ -316,21 +322,21 @@ export class Filling {
     if (event.type === "input") return noteTyping(input);
     if (!input.closest(".fjs-timepicker") || (event instanceof KeyboardEvent && event.key !== "Enter")) return;
     const instance = this.instances().find((instance) => this.elementOf(instance) === fieldElement(input));
-    if (instance && inputProblem(input, this.fieldOf(instance).timeInterval)) event.stopPropagation();
+    if (instance && inputProblem(input, this.fieldOf(instance).timeInterval, this.heldBy(instance))) event.stopPropagation();
   }
 
   private typingProblems(instance: FieldInstance, value: unknown): string[] {
     const { type, timeInterval } = this.fieldOf(instance);
     if (type === "number" && isUnreadable(value)) return [value.problem];
     const element = type === "datetime" && this.elementOf(instance);
-    return element && this.touched.has(element) ? momentProblems(element, timeInterval) : [];
+    return element && this.touched.has(element) ? momentProblems(element, timeInterval, this.heldBy(instance)) : [];
   }
 
   /** changesByItself is true of a field that the user has left alone, unless it is meant to follow other fields. */
   private changesByItself(instance: FieldInstance) {
     const { type, valuesKey, valuesExpression } = this.fieldOf(instance);
     const element = this.elementOf(instance);
-    if (type === "expression" || type === "dynamiclist" || !element) return false;
+    if (["expression", "dynamiclist", "filepicker"].includes(type) || !element) return false;
     const hasNewOptions = (valuesKey || valuesExpression) && this.touched.size > 0 && this.settled.has(element);
     return !hasNewOptions && !this.touched.has(element);
   }

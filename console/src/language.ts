@@ -1,8 +1,9 @@
 // These take the place of the services with which form-js evaluates conditions, options, limits and templates.
 import { FeelersTemplating } from "@bpmn-io/form-js-viewer";
 import { forFormJS, type Path } from "./draft";
-import { mentionedNames, type Answer, type Context, type Evaluator } from "./evaluator";
+import { type Answer, type Context, type Evaluator } from "./evaluator";
 import { withEvaluation } from "./template-feel";
+import type { Values } from "./values";
 
 /** noOptions is not a list, so a field that gets it offers nothing and keeps its value. */
 const noOptions = {};
@@ -10,8 +11,8 @@ const noOptions = {};
 /** placeOf tells the uses of one expression in the items of a list apart. */
 const placeOf = (expression: string, context: Context) => JSON.stringify([expression, context._i_]);
 
-/** An expression that has one of these by itself may read any variable. */
-const wholeScope = /\b_?(this|parent)_?\b(?!\s*\.)/;
+/** withEqualsSigns keeps text that begins with one, after an insert, from being taken for an expression. */
+const withEqualsSigns = (template: string) => (template.startsWith("=") ? template : template.replace(/}}(=+)/g, '}}{{"$1"}}'));
 
 export class Language {
   /** refusals has those that decide what the form stores. In a template, one only shows as a warning sign. */
@@ -23,18 +24,15 @@ export class Language {
   private readonly offered = new WeakSet<Answer>();
   /** latest has what each place shows while its next answer is under way. */
   private readonly latest = new Map<string, unknown>();
-  private readonly names = new Set<string>();
-  private readsAll = false;
 
-  constructor(private readonly evaluator: Evaluator) {}
-
-  /** namesRead returns those of the variables on which the form's result may depend, or nothing if that is all of them. */
-  namesRead = () => (this.readsAll ? undefined : [...this.names]);
+  /** question gives an expression the form's values in place of form-js's own. */
+  constructor(
+    private readonly evaluator: Evaluator,
+    private readonly question: Values["question"],
+  ) {}
 
   /** answerTo is for an expression that has a say in what the form stores. */
   answerTo(expression: string, context: Context, owner?: Path) {
-    mentionedNames(expression).forEach((name) => this.names.add(name));
-    this.readsAll ||= wholeScope.test(expression);
     const answer = this.evaluator.answerTo(expression, context, owner);
     if (answer?.refusal) this.refusals.add(answer);
     return answer;
@@ -47,8 +45,9 @@ export class Language {
 
   isExpression = (value: unknown): value is string => typeof value === "string" && value.startsWith("=");
 
-  evaluate(expression: unknown, context: Context = {}): unknown {
-    if (!this.isExpression(expression)) return null;
+  evaluate(text: unknown, theirs: Context = {}): unknown {
+    if (!this.isExpression(text)) return null;
+    const [expression, context] = this.question(text, theirs);
     const answer = this.answerTo(expression, context);
     if (!this.optionExpressions.has(expression)) return forFormJS(this.shown(answer, expression, context) ?? null);
     if (answer && !answer.refusal && this.offersOptions) this.offered.add(answer);
@@ -62,10 +61,10 @@ export class Language {
   templating() {
     const templating = new FeelersTemplating();
     const render = templating.evaluate.bind(templating);
-    templating.evaluate = (...all) =>
+    templating.evaluate = (template, theirs = {}, options) =>
       withEvaluation(
         (source, context) => this.insert("=" + source, context),
-        () => render(...all),
+        () => render(withEqualsSigns(template), this.question("", theirs as Context)[1], options),
       );
     return templating;
   }

@@ -85,7 +85,7 @@ export interface Gathered {
 
 export interface Found<Item> extends Gathered {
   items: Item[];
-  page: { totalItems: number; hasMoreTotalItems: boolean; hasMore: boolean; endCursor?: string };
+  page: { totalItems: number; hasMoreTotalItems: boolean; hasMore: boolean; startCursor?: string; endCursor?: string };
 }
 
 export interface Definition {

@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { session } from "./api";
+import { changeSession, session } from "./api";
 import { Empty, Notice } from "./parts/states";
 import { addressedTenant } from "./place";
 import type { Caller } from "./replies";
@@ -40,7 +40,7 @@ export function Account({ caller }: { caller?: Caller }) {
   const [failed, setFailed] = useState(false);
   if (!caller?.name) return null;
   const signOut = () =>
-    fetch("sign-in", { method: "DELETE" }).then(
+    changeSession("DELETE", "sign-in").then(
       (reply) => (reply.ok ? location.reload() : setFailed(true)),
       () => setFailed(true),
     );

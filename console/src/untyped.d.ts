@@ -7,3 +7,8 @@ interface JSON {
   rawJSON?(text: string): unknown;
   isRawJSON?(value: unknown): boolean;
 }
+
+/** form-js draws with its own version of Preact, to which build.js resolves this name. */
+declare module "form-js-preact" {
+  export function h(type: unknown, props: object | null, ...children: unknown[]): unknown;
+}

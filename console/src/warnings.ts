@@ -23,10 +23,12 @@ export interface Concern {
 
 const longestValue = 300;
 
-export function changedTo(name: string, now: unknown) {
-  const value = JSON.stringify(now);
-  return `Since you began, ${name} has been changed to ${value.length > longestValue ? value.slice(0, longestValue) + "…" : value}`;
+export function shortened(value: unknown) {
+  const text = JSON.stringify(value);
+  return text.length > longestValue ? text.slice(0, longestValue) + "…" : text;
 }
+
+export const changedTo = (name: string, now: unknown) => `Since you began, ${name} has been changed to ${shortened(now)}`;
 
 /** overwritten returns the concern, if there is one, about writing a variable that had one value when the user began. */
 export function overwritten(name: string, before: unknown, now: unknown): Concern[] {

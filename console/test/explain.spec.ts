@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
-import { button, card, test } from "./cluster";
-import { awaits, calls, job, model, timer, userTask } from "./models";
+import { button, card, rows, test } from "./cluster";
+import { awaits, calls, job, manyJobs, model, timer, userTask } from "./models";
 
 async function explain(page: Page, key: string) {
   await page.goto(`/#/instances/${key}`);
@@ -48,4 +48,47 @@ test("only a wait with evidence is called fine", async ({ page, programs }) => {
   const findings = (await explain(page, key)).locator("dl > div");
   await expect(findings.filter({ hasText: '"nap"' }).locator("dt")).toHaveText("Fine");
   await expect(findings.filter({ hasText: '"unsent"' }).locator("dt")).toHaveText("Waits");
+});
+
+test("an explanation is out of date once a child has moved on", async ({ page, programs }) => {
+  await programs.deployText("errand.bpmn", model("errand", [job("fetch"), job("bring")]));
+  const explanation = await explain(page, await programs.run("sender", [calls("errand")]));
+  await expect(explanation).toContainText('"fetch"');
+  await programs.work("fetch", 1, "completion");
+  await expect(explanation).toContainText("out of date");
+});
+
+test("waits are counted together only if the same is true of them", async ({ page, programs }) => {
+  const key = await programs.run("unlike", [manyJobs("pack", 3)]);
+  await programs.take("pack");
+  const findings = (await explain(page, key)).locator("dl > div");
+  await expect(findings.filter({ hasText: "No worker holds it" })).toContainText("There are 2 like it");
+  await expect(findings.filter({ hasText: "holds it for another" })).not.toContainText("like it");
+
+  const each = '<zeebe:loopCharacteristics inputCollection="=[&quot;ada&quot;, &quot;bo&quot;]" inputElement="ref"/>';
+  const loop = `<multiInstanceLoopCharacteristics><extensionElements>${each}</extensionElements></multiInstanceLoopCharacteristics>`;
+  const assigned = '<extensionElements><zeebe:userTask/><zeebe:assignmentDefinition assignee="=ref"/></extensionElements>';
+  const several = await programs.run(
+    "several",
+    [["sign", `<userTask id="sign">${assigned}${loop}</userTask>`]],
+    [["paid", `<receiveTask id="paid" messageRef="message-paid">${loop}</receiveTask>`]],
+  );
+  const explanation = await explain(page, several);
+  for (const fact of ["assigned to", "correlation key"])
+    for (const name of ["ada", "bo"]) await expect(explanation).toContainText(`${fact} "${name}"`);
+});
+
+test("a worker that has died with a job is missed, and a limit that is hardly used is not blamed", async ({ page, programs }) => {
+  // The node waits for a minute before it misses a worker.
+  test.setTimeout(300_000);
+  await expect(await page.request.put("/api/v1/job-limits/orphan", { data: { maxActive: 50 } })).toBeOK();
+  await programs.run("orphans", [job("orphan")]);
+  await programs.call("/v2/jobs/activation", { type: "orphan", timeout: 3_600_000, maxJobsToActivate: 1 });
+  const key = await programs.start("orphans", "second", {});
+  await page.goto("/#/queues");
+  const queue = rows(page, "Job types").filter({ hasText: "orphan" });
+  await expect(queue).toContainText(/None for .* 1 job held/, { timeout: 240_000 });
+  const explanation = await explain(page, key);
+  await expect(explanation).toContainText(/Look.*Workers hold 1 of this type. No worker has asked for such jobs/);
+  await expect(explanation).not.toContainText("job-limits");
 });

@@ -133,6 +133,8 @@ test("a form does not undo a change that was made while it was open", async ({ p
   await expect(
     await page.request.put(`/v2/element-instances/${key}/variables`, { data: { variables: { port: "Bergen" } } }),
   ).toBeOK();
+  await button(page, "Complete").click();
+  await expect(page.getByText('port has been changed to "Bergen"')).toBeVisible();
   expect(await complete(page, programs, key)).toEqual({ port: '"Bergen"' });
 });
 

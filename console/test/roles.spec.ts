@@ -1,5 +1,6 @@
 import { expect } from "@playwright/test";
-import { cluster, heading, order, shape, shipment, submit, test } from "./cluster";
+import { button, cluster, heading, order, shape, shipment, submit, test } from "./cluster";
+import { userTask } from "./models";
 
 const asking = (password: string) => ({ httpCredentials: { username: "", password } });
 
@@ -33,5 +34,15 @@ test.describe("a reader", () => {
     await expect(shape(page, "book-carrier")).toHaveClass(/busy/);
     await submit(page, "Cancel instance", {}, "Cancel it");
     await expect(page.getByRole("alert")).toContainText(/Refused.*write/);
+  });
+
+  test("is not offered to claim or complete a task", async ({ page, programs }) => {
+    await programs.deployText("look.form", JSON.stringify({ id: "look", type: "default", schemaVersion: 16, components: [] }));
+    await programs.run("look", [userTask("review", "look")]);
+    const tasks = async () => (await programs.call("/v2/user-tasks/search", { filter: { state: "CREATED" } })).items;
+    await expect.poll(tasks).toHaveLength(1);
+    await page.goto(`/#/tasks/${(await tasks())[0].userTaskKey}`);
+    await expect(page.getByText("do not allow you to work on tasks")).toBeVisible();
+    for (const name of ["Claim", "Complete"]) await expect(button(page, name)).toBeHidden();
   });
 });

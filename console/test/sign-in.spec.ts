@@ -29,6 +29,32 @@ test("a person signs in, comes back to the same screen, and is named in the jour
   expect([refused.status(), refused.headers()["www-authenticate"]]).toEqual([401, 'Bearer realm="millrace"']);
 });
 
+test("a second window does not undo a sign-out whose answer is slow", async ({ page, context }) => {
+  await page.goto("/#/tasks");
+  await signIn(page, "ada", "write");
+  await expect(button(page, "Sign out")).toBeVisible();
+  const second = await context.newPage();
+  await second.goto("/#/queues");
+  await expect(button(second, "Sign out")).toBeVisible();
+  // The node hears of the sign-out only once the second window has found its token gone, and has tried to renew it.
+  const isSigningOut = page.waitForRequest("**/sign-in");
+  let resolve!: () => void;
+  const hasTried = new Promise<void>((tried) => (resolve = tried));
+  await page.route("**/sign-in", (route) => hasTried.then(() => route.continue()));
+  let renewals = 0;
+  second.on("response", (reply) => reply.url().endsWith("/renewal") && reply.ok() && renewals++);
+  await button(page, "Sign out").click();
+  await isSigningOut;
+  await context.clearCookies({ name: "millrace-token" });
+  await expect
+    .poll(async () => renewals + (await second.evaluate(async () => (await navigator.locks.query()).pending!.length)))
+    .toBeGreaterThan(0);
+  resolve();
+  await expect(page.getByText("You are not signed in")).toBeVisible();
+  await expect(second.getByText("Your session has ended")).toBeVisible();
+  expect(renewals).toBe(0);
+});
+
 test("a sign-in at another node ends at the console's own address", async ({ page }) => {
   await page.goto(`${cluster.nodes[1].url}/sign-in?to=${encodeURIComponent("#/tasks")}`);
   await page.getByLabel("Name").fill("ada");
@@ -42,6 +68,8 @@ test("a person without a role is told so", async ({ page }) => {
   await page.goto("/");
   await signIn(page, "eve", "guest");
   await expect(page.getByText('"eve" has no role here')).toBeVisible();
+  await page.getByRole("link", { name: "Go back to the console" }).click();
+  await expect(page.getByRole("link", { name: "Sign in" })).toBeVisible();
 });
 
 test("a code from somebody else's sign-in is refused", async ({ page, request }) => {

@@ -102,7 +102,6 @@ test("a clerk attaches a file, and another task shows it", async ({ page, progra
   const { photo } = await stored();
   expect(photo).toMatchObject([{ metadata: { fileName: "dent.png", processInstanceKey: key } }]);
 
-  // In a form's expressions, a picker's key stands for what has been picked there. So the preview has another variable.
   const variables = { photo, earlier: photo };
   const next = await begin(
     programs,

@@ -42,6 +42,13 @@ test("the largest storm is named", async ({ page }) => {
   await expect(page.getByRole("status").filter({ hasText: "storm" })).toContainText("90,000 timers");
 });
 
+test("overdue timers are no coming storm", async ({ page }) => {
+  const hours = [{ hour: new Date((Math.floor(Date.now() / hour) - 3) * hour), timers: 5000 }];
+  await alter(page, "**/api/v1/timers?*", () => ({ hours }));
+  await page.goto("/#/timers");
+  await expect(page.getByText("No storm in sight")).toBeVisible();
+});
+
 test("a search finds what was typed", async ({ page, programs }) => {
   await programs.deployText("sought.bpmn", model("sought", [job("copy")]));
   const key = await programs.start("sought", "A\\1", { num: "12345" });
@@ -116,13 +123,13 @@ test("a batch operation does not show a lower bound as its total", async ({ page
   await expect(page.getByRole("progressbar")).not.toHaveAttribute("value");
 });
 
-test("a worker that is busy with one long job is a worker", async ({ page, programs }) => {
+test("a worker that holds one long job is called neither busy nor missing", async ({ page, programs }) => {
   await programs.run("slow", [job("long")], [job("other", "long")]);
   await programs.take("long");
   // The node forgets a poll after 70 seconds.
   await alter(page, "**/api/v1/cluster", ({ queues }) => ({ queues: queues.map((q: object) => ({ ...q, workers: [] })) }));
   await page.goto("/#/queues");
-  await expect(rows(page, "Job types").filter({ hasText: "long" })).toContainText("Busy with 1 job");
+  await expect(rows(page, "Job types").filter({ hasText: "long" })).toContainText("No recent poll 1 job held");
 });
 
 test("Back returns to the page of results that was left", async ({ page, programs }) => {

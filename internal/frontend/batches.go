@@ -133,6 +133,13 @@ func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 		whole.Failures = append(whole.Failures, part.Failures...)
 		whole.AddOrders(part.Orders)
 	}
+	// The sum of some shards would pass for the total, so there is none until each has begun.
+	hasNotBegun := func(part *api.Batch) bool {
+		return part.State != api.Batch_COMPLETED && part.Expected+part.Completed+part.Failed == 0
+	}
+	if slices.ContainsFunc(parts, hasNotBegun) || len(parts) < len(coverage.Position) || len(coverage.MissingShards) > 0 {
+		whole.Expected = 0
+	}
 	slices.SortFunc(whole.Failures, func(a, b *api.BatchFailure) int { return cmp.Compare(a.InstanceKey, b.InstanceKey) })
 	whole.Failures = whole.Failures[:min(len(whole.Failures), maxShownFailures)]
 	switch {

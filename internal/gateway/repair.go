@@ -5,6 +5,9 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 func (c *check) modify(m *api.Modify) {
 	c.key("instance key", m.InstanceKey)
 	c.count("instruction", len(m.Activate)+len(m.Terminate))
+	if len(m.Activate)+len(m.Terminate) == 0 {
+		c.invalid("a modification must activate or terminate something")
+	}
 	for _, a := range m.Activate {
 		c.required("id of the element to activate", a.ElementId)
 		if int64(a.AncestorKey) == -1 { // Camunda's clients say -1 for none.

@@ -1,5 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { ask, get, parseJSON, type Problem, searchUpTo, unlessMissing, write } from "../api";
+import { ask, get, outcomeUnknown, parseJSON, type Problem, searchUpTo, unlessMissing, write } from "../api";
+import { mayWrite, useCaller } from "../caller";
 import { uploaderFor } from "../documents";
 import { isSame, valueAt } from "../draft";
 import type { Answer, Engine } from "../evaluator";
@@ -8,7 +9,8 @@ import { capital } from "../format";
 import { useRead } from "../hooks";
 import { Loading, Notice, WriteFailure } from "../parts/states";
 import type { Key, UserTask, Variable, Variables } from "../replies";
-import { changedTo, expecting, orCheckAgain, overwritten, useWarnings, Warning } from "../warnings";
+import type { Unshown } from "../values";
+import { changedTo, expecting, orCheckAgain, overwritten, shortened, useWarnings, Warning } from "../warnings";
 import { isRepeatedClick, useWriter } from "../writer";
 import { Form, VariablesField } from "./form";
 
@@ -73,10 +75,37 @@ interface Desk {
   buttons: Record<string, () => void>;
   filling?: Promise<Filling>;
   replacesAnother?: boolean;
+  /** sent says that a completion is under way, and doubted that one has had no answer. */
+  sent?: boolean;
+  doubted?: boolean;
 }
 
 /** desks has those of the tasks that the user has begun to fill in. */
 const desks = new Map<Key, Desk>();
+
+addEventListener("beforeunload", (event) => desks.size > 0 && event.preventDefault());
+
+/** Unstored says what has become of the user's work on a task that has ended without it. denied is for an accepted completion. */
+export function Unstored({ task, denied }: { task: UserTask; denied: boolean }) {
+  const desk = desks.get(task.userTaskKey);
+  useEffect(
+    () => () => {
+      desks.delete(task.userTaskKey);
+      if (desk) clear(desk);
+    },
+    [],
+  );
+  if (!denied && (!desk || desk.sent)) return null;
+  const isCanceled = task.state === "CANCELED";
+  return desk?.doubted && !isCanceled ? (
+    <Notice tone="warn">Your completion had no answer, so it is not known whether it was the one that ended this task.</Notice>
+  ) : (
+    <Notice tone="bad">
+      <strong>What you entered was not stored,</strong> because{" "}
+      {isCanceled ? "the task was canceled" : "somebody else completed the task"}.
+    </Notice>
+  );
+}
 
 const newDesk = (variables: Variables): Desk => ({ variables, container: document.createElement("div"), buttons: {} });
 
@@ -97,6 +126,7 @@ function deskFor(taskKey: Key, variables: Variables): Desk {
 
 export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }: TaskFormProps) {
   const warn = useWarnings();
+  const mayWork = mayWrite(useCaller(), "write", "clerk");
   const [desk, setDesk] = useState(() => deskFor(task.userTaskKey, variables));
   const keep = () => void desks.set(task.userTaskKey, desk);
   useEffect(
@@ -118,6 +148,7 @@ export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }:
   }
   const completion: Completion = {
     async check(result) {
+      keep();
       const filling = failure ? undefined : await desk.filling;
       const written = Object.keys(result);
       const read = filling ? filling.namesRead() : [];
@@ -138,7 +169,15 @@ export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }:
     },
     async complete(result, requestId) {
       const body = { variables: result, ...expected.current.get(JSON.stringify(result)) };
-      await write("POST", `${pathOf(task)}/completion`, body, requestId).catch(orCheckAgain(() => completion.check(result)));
+      desk.sent = true;
+      await write("POST", `${pathOf(task)}/completion`, body, requestId)
+        .catch((error) => {
+          desk.doubted ||= outcomeUnknown(error);
+          desk.sent = false;
+          throw error;
+        })
+        .catch(orCheckAgain(() => completion.check(result)));
+      desk.sent = desk.doubted = false;
       desks.delete(task.userTaskKey);
       onAccepted();
     },
@@ -148,7 +187,8 @@ export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }:
     setDesk(newDesk(desk.variables));
   }
   if (schema && !failure)
-    return <DeployedForm key={desk} {...{ task, schema, desk, keep, reset, ...completion }} fail={setFailure} />;
+    return <DeployedForm key={desk} {...{ task, schema, desk, keep, reset, mayWork, ...completion }} fail={setFailure} />;
+  if (!mayWork) return onlyReads;
   return (
     <Form
       verb="Complete"
@@ -167,6 +207,8 @@ export function TaskForm({ task, me, schema, variables, onAccepted, onRenewed }:
   );
 }
 
+const onlyReads = <p>Your roles do not allow you to work on tasks.</p>;
+
 function whyNoForm({ formId, externalFormReference }: UserTask, failure?: Error) {
   if (failure) return `The task's form cannot be shown: ${failure.message}.`;
   if (formId) return `The task's form, ${formId}, has been deleted.`;
@@ -177,17 +219,19 @@ interface DeployedFormProps extends Completion {
   task: UserTask;
   schema: string;
   desk: Desk;
+  mayWork: boolean;
   keep: () => void;
   reset: () => void;
   fail: (error: Error) => void;
 }
 
-function DeployedForm({ task, schema, desk, check, complete, keep, reset, fail }: DeployedFormProps) {
+function DeployedForm({ task, schema, desk, mayWork, check, complete, keep, reset, fail }: DeployedFormProps) {
   const container = useRef<HTMLDivElement>(null);
   const button = useRef<HTMLButtonElement>(null);
   const [filling, setFilling] = useState<Filling>();
   const [invalid, setInvalid] = useState<Error>();
   const [problem, setProblem] = useState<Error>();
+  const [unshown, setUnshown] = useState<Unshown[]>([]);
   const [evaluating, setEvaluating] = useState(false);
   const writer = useWriter({ name: "Complete" });
   useEffect(() => {
@@ -199,8 +243,12 @@ function DeployedForm({ task, schema, desk, check, complete, keep, reset, fail }
       return made;
     });
     desk.filling.then((made) => {
-      made.onProblem = setProblem;
-      setProblem(made.problem);
+      made.onSettled = () => {
+        setProblem(made.problem);
+        setUnshown(made.unshown());
+        if (!made.hasErrors()) setInvalid(undefined);
+      };
+      made.onSettled();
       setFilling(made);
     }, fail);
   }, []);
@@ -234,6 +282,11 @@ function DeployedForm({ task, schema, desk, check, complete, keep, reset, fail }
         onKeyDownCapture={keep}
       />
       {!filling && <Loading />}
+      {unshown.map(({ name, value }) => (
+        <Notice tone="warn">
+          The value of {name} is {shortened(value)}. Its field cannot show all of that, but it is kept.
+        </Notice>
+      ))}
       {problem && (
         <Notice tone="bad">
           {capital(problem.message)}. The form cannot be completed like this.{" "}
@@ -241,7 +294,8 @@ function DeployedForm({ task, schema, desk, check, complete, keep, reset, fail }
         </Notice>
       )}
       <WriteFailure of={invalid ? { doubt: writer.failure.doubt, refusal: invalid } : writer.failure} />
-      <div class="row">
+      {!mayWork && onlyReads}
+      <div class="row" hidden={!mayWork}>
         <button
           ref={button}
           class="primary"

@@ -65,7 +65,7 @@ export function DurationsPage({ definitionKey, query }: { definitionKey: Key; qu
     <Page
       title="Durations"
       beside={process}
-      lead="Runs count in the hour in which they ended. Choose an element to see it over time."
+      lead="Runs count in the hour in which they ended, and each item of a multi-instance step is one run. Choose an element to see it over time."
     >
       <Loaded reading={definition}>
         {(definition) => <Durations of={{ path: `durations/${definitionKey}`, query, measure, definition }} />}

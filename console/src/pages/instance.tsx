@@ -75,7 +75,7 @@ function History({ now, asked }: { now: Instance; asked: number }) {
     <>
       {now.state === "SUSPENDED" && (
         <Notice tone="warn">
-          This instance is suspended. {whileSuspended}
+          This instance is suspended. {whileSuspended} Instances that it has called go on, unless they are suspended too.
           {listHeld(model.value, now.holdBefore)}
         </Notice>
       )}

@@ -9,6 +9,7 @@ import { Loaded } from "../parts/states";
 import { Nothing } from "../parts/values";
 import { go } from "../place";
 import type { BatchOperation, JobLimit, Quota } from "../replies";
+import { useWarnings } from "../warnings";
 
 const bound = (n?: number) => (n ? count(n) : <Nothing />);
 
@@ -16,13 +17,25 @@ const numberIn = (entries: Entries, name: string) => (entries.text(name) === und
 
 const pathOf = (type = "") => `api/v1/job-limits/${encodeURIComponent(type)}`;
 
+const readLimits = () => get<{ items: JobLimit[] }>("api/v1/job-limits");
+
 function LimitForm({ of, close }: { of?: JobLimit; close: () => void }) {
   function save(entries: Entries, requestId: string) {
     const limit = { perSecond: numberIn(entries, "perSecond"), maxActive: numberIn(entries, "maxActive") };
     return write("PUT", pathOf(of?.type ?? entries.text("type")), limit, requestId).then(close);
   }
+  const warn = useWarnings();
+  // A limit is replaced whole, so the user must have seen what it is now.
+  async function check(entries: Entries) {
+    const type = of?.type ?? entries.text("type");
+    const now = (await readLimits()).items.find((limit) => limit.type === type);
+    if (!now || (now.perSecond === of?.perSecond && now.maxActive === of?.maxActive)) return;
+    const bounds = [now.perSecond && `${count(now.perSecond)} a second`, now.maxActive && `${count(now.maxActive)} held at once`];
+    const text = `${type} is limited to ${bounds.filter(Boolean).join(" and ")}. This replaces all of that, and an empty field means no bound.`;
+    warn([{ about: text, text }]);
+  }
   return (
-    <Form verb="Save the limit" overwrites submit={save}>
+    <Form verb="Save the limit" overwrites check={check} submit={save}>
       {!of && <Field label="Job type" name="type" required />}
       <Field label="Per second" name="perSecond" type="number" min={1} defaultValue={String(of?.perSecond ?? "")} />
       <Field label="Held at once" name="maxActive" type="number" min={1} defaultValue={String(of?.maxActive ?? "")} />
@@ -58,7 +71,7 @@ const columns: Column<JobLimit>[] = [
 
 export function Limits() {
   const isAdmin = useIsAdmin();
-  const reading = useRead(() => get<{ items: JobLimit[] }>("api/v1/job-limits"), [], often);
+  const reading = useRead(readLimits, [], often);
   if (!reading.value && !reading.error) return null;
   const shown = isAdmin ? [...columns, { name: "Actions", cell: (limit: JobLimit) => <LimitChanges of={limit} /> }] : columns;
   const add = isAdmin && (

@@ -9,9 +9,10 @@ import type { JobQueue } from "../replies";
 import { Limits, Prioritize, TenantQuota } from "./job-flow";
 
 function workers(queue: JobQueue) {
-  if (queue.unserved) return <Pill tone="bad">None for {duration(queue.idle)}</Pill>;
-  if (queue.workers.length === 0 && queue.held) return `Busy with ${plural(queue.held, "job")}`;
-  if (queue.workers.length === 0) return <Pill tone="warn">None</Pill>;
+  // A lease does not tell a busy worker from a dead one.
+  const held = queue.held ? ` ${plural(queue.held, "job")} held` : "";
+  if (queue.unserved) return [<Pill tone="bad">None for {duration(queue.idle)}</Pill>, held];
+  if (queue.workers.length === 0) return [<Pill tone={held ? "" : "warn"}>{held ? "No recent poll" : "None"}</Pill>, held];
   return queue.workers.map((name) => name || "(no name)").join(", ");
 }
 

@@ -1,10 +1,10 @@
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { get, isMissing, Problem, unlessMissing, write } from "../api";
 import { useAssignee } from "../assignee";
-import { useSeesInstances } from "../caller";
+import { mayWrite, useCaller, useSeesInstances } from "../caller";
 import { moment, words } from "../format";
 import { Action, Dialog, Field, Form } from "../forms/form";
-import { TaskForm, useWork } from "../forms/task";
+import { TaskForm, Unstored, useWork } from "../forms/task";
 import { often, useRead } from "../hooks";
 import { Card, Page } from "../parts/layout";
 import { Empty, Loaded, Notice } from "../parts/states";
@@ -73,19 +73,31 @@ export function TaskPage({ taskKey }: { taskKey: Key }) {
     often,
   );
   const task = reading.value?.task;
-  useEffect(() => void (accepted && task?.state === "COMPLETED" && go("tasks")), [accepted, task?.state]);
+  // After a denial, a task that is completed has been completed by somebody else.
+  const denied = useRef(false);
+  useLayoutEffect(
+    () => void (denied.current ||= accepted && task?.state === "CREATED" && !!reading.value?.denial),
+    [reading.value],
+  );
+  useEffect(() => void (accepted && !denied.current && task?.state === "COMPLETED" && go("tasks")), [accepted, task?.state]);
+  function accept() {
+    denied.current = false;
+    setAccepted(true);
+  }
+  const mayWork = mayWrite(useCaller(), "write", "clerk");
   const settled = task?.state === "CREATED";
   return (
     <Page
       title={task ? task.name || task.elementId : "Task"}
       beside={task && <Pill tone={settled ? "live" : ""}>{settled ? "Open" : words(task.state)}</Pill>}
       lead={task && <Origin of={task} />}
-      aside={settled && <Claim task={task} me={me} />}
+      aside={settled && mayWork && <Claim task={task} me={me} />}
     >
       <Loaded reading={reading}>
         {({ task, change = "change", denial }) =>
           task.state === "COMPLETED" || task.state === "CANCELED" ? (
             <div class="card">
+              <Unstored task={task} denied={accepted && (denied.current || task.state === "CANCELED")} />
               <Empty title="This task has ended">
                 Go back to the <a href={link("tasks")}>open tasks</a>.
               </Empty>
@@ -102,7 +114,7 @@ export function TaskPage({ taskKey }: { taskKey: Key }) {
                   This task is {words(task.state).toLowerCase()}, and waits for its listeners to answer.
                 </Notice>
               )}
-              {openStates.includes(task.state) && <Work task={task} me={me.name} onAccepted={() => setAccepted(true)} />}
+              {openStates.includes(task.state) && <Work task={task} me={me.name} onAccepted={accept} />}
             </>
           )
         }

@@ -27,7 +27,9 @@ function week({ hours }: Timers): Hour[] {
     const i = Math.max(0, (Date.parse(due.hour) - first) / hour);
     if (i < hoursAhead) timers[i]! += due.timers;
   }
-  const stormy = storms(timers);
+  // Timers that are hours overdue are not coming. Most belong to suspended instances.
+  const overdue = sum(hours, (due) => (Date.parse(due.hour) < first ? due.timers : 0));
+  const stormy = storms(timers.with(0, timers[0]! - overdue));
   return timers.map((timers, i) => ({ begins: first + i * hour, timers, storm: stormy.includes(i) }));
 }
 

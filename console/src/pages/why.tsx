@@ -1,7 +1,7 @@
 import { useRef, useState } from "preact/hooks";
 import { get } from "../api";
 import { count, moment } from "../format";
-import { onRefresh, refresh, useRead } from "../hooks";
+import { often, onRefresh, refresh, useRead } from "../hooks";
 import { Card } from "../parts/layout";
 import { Loaded, Notice } from "../parts/states";
 import { InstanceLink, Pill } from "../parts/values";
@@ -23,6 +23,9 @@ export function Why({ of }: { of: Instance }) {
   );
 }
 
+/** mostFollowed bounds the called instances that are read to see whether an explanation still holds. */
+const mostFollowed = 5;
+
 function Findings({ of }: { of: Instance }) {
   const latest = useRef(of);
   latest.current = of;
@@ -35,8 +38,20 @@ function Findings({ of }: { of: Instance }) {
     [],
     onRefresh,
   );
+  const ofChildren = reading.value?.findings.filter(
+    (one) => one.journalVersion && one.processInstanceKey !== of.processInstanceKey,
+  );
+  const explained = [...new Map(ofChildren?.map((one) => [one.processInstanceKey, one.journalVersion!]))].slice(0, mostFollowed);
+  const isAhead = async ([key, version]: (typeof explained)[number]) =>
+    (await get<Instance>(`api/v1/instances/${key}`)).journalVersion > version;
+  const children = useRead(
+    async () => ({ since: reading.value, movedOn: (await Promise.all(explained.map(isAhead))).includes(true) }),
+    [reading.value],
+    often,
+  ).value;
   // The explanation may be newer than the page.
   const hasMovedOn = (findings: Explanation["findings"], version: number) =>
+    (children?.movedOn && children.since === reading.value) ||
     of.journalVersion > (findings.find((one) => one.processInstanceKey === of.processInstanceKey)?.journalVersion ?? version);
   return (
     <Loaded reading={reading}>

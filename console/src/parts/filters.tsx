@@ -4,6 +4,7 @@ import { useSeesInstances } from "../caller";
 import { Field } from "../forms/form";
 import { refresh, useRead } from "../hooks";
 import { go, link, type Query } from "../place";
+import { searches } from "./results";
 import { Notice } from "./states";
 
 /** readQuery keeps the filters that a list has, given those that are its own, and drops the spaces around their values. */
@@ -43,6 +44,7 @@ export function Filters({ section, query, children }: { section: string; query: 
   const submit = (event: Event) => {
     event.preventDefault();
     apply(section, event.currentTarget as HTMLFormElement);
+    searches.dispatchEvent(new Event("search"));
     refresh();
   };
   const known = useRead(useSeesInstances() ? latestDefinitions : async () => [], []).value ?? [];

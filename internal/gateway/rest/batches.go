@@ -244,7 +244,7 @@ type BatchOperation struct {
 	State                    string          `json:"state" doc:"ACTIVE, SUSPENDED, CANCELED, COMPLETED or FAILED. It is CREATED while some shard has not logged it."`
 	StartDate                Time            `json:"startDate"`
 	EndDate                  NullableTime    `json:"endDate"`
-	OperationsTotalCount     uint64          `json:"operationsTotalCount" doc:"Until the operation has completed, this is an estimate, and only a lower bound if a search cannot count the filter's matches."`
+	OperationsTotalCount     uint64          `json:"operationsTotalCount" doc:"Until the operation has completed, this is an estimate, and only a lower bound if a search cannot count the filter's matches. Until every shard has counted, it is the number done so far."`
 	OperationsCompletedCount uint64          `json:"operationsCompletedCount"`
 	OperationsFailedCount    uint64          `json:"operationsFailedCount"`
 	Failures                 []BatchFailure  `json:"failures" doc:"The first few. A list of operations leaves them out."`
