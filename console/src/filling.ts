@@ -27,6 +27,11 @@ class InvalidExpression extends Error {
   readonly isOfForm = true;
 }
 
+/** InvalidFields holds for as long as a field is marked. */
+class InvalidFields extends Error {
+  readonly isOfFields = true;
+}
+
 const retryPause = 2000;
 
 const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
@@ -142,7 +147,7 @@ export class Filling {
       await this.settle(["change", "presubmit"]);
     } while (files().some((item) => this.uploads.of(item)));
     if (Object.keys(this.form.validate()).length > 0)
-      throw new Error("some fields are missing or not valid: correct those that are marked");
+      throw new InvalidFields("some fields are missing or not valid: correct those that are marked");
     return this.values.changes();
   }
 

@@ -246,7 +246,7 @@ function DeployedForm({ task, schema, desk, mayWork, check, complete, keep, rese
       made.onSettled = () => {
         setProblem(made.problem);
         setUnshown(made.unshown());
-        if (!made.hasErrors()) setInvalid(undefined);
+        if (!made.hasErrors()) setInvalid((error) => (error && "isOfFields" in error ? undefined : error));
       };
       made.onSettled();
       setFilling(made);
@@ -294,17 +294,20 @@ function DeployedForm({ task, schema, desk, mayWork, check, complete, keep, rese
         </Notice>
       )}
       <WriteFailure of={invalid ? { doubt: writer.failure.doubt, refusal: invalid } : writer.failure} />
-      {!mayWork && onlyReads}
-      <div class="row" hidden={!mayWork}>
-        <button
-          ref={button}
-          class="primary"
-          disabled={!filling}
-          aria-busy={writer.busy || evaluating}
-          onClick={(click) => isRepeatedClick(click) || evaluating || writer.busy || send()}
-        >
-          Complete
-        </button>
+      <div class="row">
+        {!mayWork ? (
+          onlyReads
+        ) : (
+          <button
+            ref={button}
+            class="primary"
+            disabled={!filling}
+            aria-busy={writer.busy || evaluating}
+            onClick={(click) => isRepeatedClick(click) || evaluating || writer.busy || send()}
+          >
+            Complete
+          </button>
+        )}
       </div>
     </div>
   );
