@@ -36,6 +36,12 @@ const retryPause = 2000;
 
 const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
 
+/** guardOptions keeps form-js from failing when a list of options is hidden while it has the focus. */
+function guardOptions(event: Event) {
+  const isInOptions = fieldElement(event.target)?.matches(".fjs-form-field-radio, .fjs-form-field-checklist");
+  if (isInOptions && !(event as FocusEvent).relatedTarget) event.stopPropagation();
+}
+
 /** A Filling is a deployed form on the screen. */
 export class Filling {
   private readonly form: Form;
@@ -131,6 +137,7 @@ export class Filling {
     for (const type of ["input", "blur", "focusout", "keydown"]) {
       this.container.addEventListener(type, (event) => this.guardMoment(event), { capture: true });
     }
+    for (const type of ["blur", "focusout"]) this.container.addEventListener(type, guardOptions, { capture: true });
     this.container.addEventListener("click", (click) => this.pressButton(click));
     await this.form.importSchema(forFormJS(exactSchema), forFormJS(variables));
     await this.follow();

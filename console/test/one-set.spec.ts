@@ -129,6 +129,14 @@ for (const [n, [before, time, after]] of [
     expect(await complete(page, programs, key)).toEqual({ at: `"${after}"` });
   });
 
+test("a list of options can be hidden while it has the focus", async ({ page, programs }) => {
+  const radio = { type: "radio", key: "why", label: "Why", values: options("lost"), ...hiddenIf("=receipt != null") };
+  await openTask(page, programs, "focused", [picker, radio], "{}");
+  await field(page, "lost").check();
+  await field(page, "Receipt").setInputFiles(file("a.txt"));
+  await expect(field(page, "lost")).toBeHidden();
+});
+
 test("a value that its field cannot show is named", async ({ page, programs }) => {
   await openTask(page, programs, "unshown", [{ type: "select", key: "port", values: options("Oslo") }], '{"port": "Kiel"}');
   await expect(page.getByText('The value of port is "Kiel"')).toBeVisible();
