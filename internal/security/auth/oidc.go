@@ -67,7 +67,8 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
 	}
 	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
-	if p.signOuts, err = loadSignOuts(c.SignOutsFile); err != nil {
+	p.signOuts, err = loadSignOuts(c.SignOutsFile)
+	if err != nil {
 		logger.Warn("cannot read this node's copy of the sign-outs, so it depends on the catalog's", "error", err)
 	}
 	p.keys.Store(new(keySet))

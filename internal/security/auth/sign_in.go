@@ -209,7 +209,8 @@ func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context
 
 // inEitherStyle makes a request of the client's. A provider may know either way to authenticate that, and may refuse both at once.
 func (s *SignIn) inEitherStyle(request func(oauth2.AuthStyle) (tryOther bool, _ error)) error {
-	first, second := oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams
+	first := oauth2.AuthStyleInHeader
+	second := oauth2.AuthStyleInParams
 	if s.provider.ClientSecret == "" {
 		first, second = second, first
 	}

@@ -51,7 +51,8 @@ func (s *SignIn) signOut(w http.ResponseWriter, r *http.Request) {
 
 func (s *SignIn) endSession(r *http.Request) error {
 	list := s.provider.signOuts
-	refreshToken, who := refreshTokenOf(r), s.askerOf(r)
+	refreshToken := refreshTokenOf(r)
+	who := s.askerOf(r)
 	// Anybody can make up a refresh token. So one is listed only beside a genuine token, and once for each.
 	isFirst, err := s.endToken(r)
 	listFor := func(period time.Duration) {

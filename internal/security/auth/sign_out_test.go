@@ -64,7 +64,8 @@ func signInNode(t *testing.T, provider *authtest.Provider, list SignOutList, fil
 }
 
 func served(serve http.HandlerFunc, target string, cookies []*http.Cookie) *httptest.ResponseRecorder {
-	req, reply := httptest.NewRequest("GET", "http://localhost"+target, nil), httptest.NewRecorder()
+	req := httptest.NewRequest("GET", "http://localhost"+target, nil)
+	reply := httptest.NewRecorder()
 	for _, cookie := range cookies {
 		req.AddCookie(cookie)
 	}
@@ -100,16 +101,19 @@ func TestARefreshTokenIsRevokedInTheStyleThatTheProviderTakes(t *testing.T) {
 	} {
 		provider := authtest.Start(t, time.Hour)
 		provider.Revoking.Store(&admits)
-		node, stranger := signInNode(t, provider, nil, ""), signInNode(t, provider, nil, "")
+		node := signInNode(t, provider, nil, "")
+		unaware := signInNode(t, provider, nil, "")
 		cookies := signedIn(t, node)
 		served(node.signOut, "/sign-in", cookies)
-		require.Contains(t, served(stranger.renew, "/sign-in/renewal", cookies).Body.String(), "invalid_grant", name)
+		require.Contains(t, served(unaware.renew, "/sign-in/renewal", cookies).Body.String(), "invalid_grant", name)
 	}
 }
 
 func TestNoNodeRenewsWhileTheProviderRevokesNorAfterItHasFailed(t *testing.T) {
-	provider, list := authtest.Start(t, time.Hour), new(memoryList)
-	node, other := signInNode(t, provider, list, ""), signInNode(t, provider, list, "")
+	provider := authtest.Start(t, time.Hour)
+	list := new(memoryList)
+	node := signInNode(t, provider, list, "")
+	other := signInNode(t, provider, list, "")
 	cookies := signedIn(t, node)
 	var hasTried atomic.Bool
 	var meanwhile atomic.Int64
@@ -136,7 +140,9 @@ func TestMadeUpRefreshTokensAreNotListed(t *testing.T) {
 }
 
 func TestASignOutOutlastsARestartWhileTheCatalogIsDown(t *testing.T) {
-	provider, list, file := authtest.Start(t, time.Hour), new(memoryList), filepath.Join(t.TempDir(), "sign-outs")
+	provider := authtest.Start(t, time.Hour)
+	list := new(memoryList)
+	file := filepath.Join(t.TempDir(), "sign-outs")
 	list.down.Store(true)
 	node := signInNode(t, provider, list, file)
 	cookies := signedIn(t, node)
