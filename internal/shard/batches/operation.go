@@ -70,8 +70,6 @@ const (
 	batchLife = 30 * day
 	// sliceWork is the work after which a slice stops. It is a small share of an entry's budget.
 	sliceWork = process.BatchWork / 2
-	// maxBatchFailures bounds the failures that a part lists, and maxFailureDetail the bytes of each.
-	maxBatchFailures, maxFailureDetail = 10, 1000
 )
 
 func batchKey(kind byte, operation uint64) rows.Key {
@@ -93,8 +91,9 @@ func (bo *Operations) load(operation uint64) *record.BatchPart {
 		part.Batch.Expected = 0
 		part.Batch.Completed = 0
 		part.Batch.Failed = 0
-		part.Batch.Failures = nil
+		part.Batch.Failures = slices.DeleteFunc(part.Batch.Failures, func(f *api.BatchFailure) bool { return f.InstanceKey == 0 })
 	}
+	part.Batch.Failures = slices.DeleteFunc(part.Batch.Failures, bo.isForeign)
 	return part
 }
 
@@ -169,7 +168,9 @@ func (bo *Operations) Forget(operation uint64) (deleted int) {
 	if deleted > 0 {
 		return deleted
 	}
-	bo.Rows.Delete(batchAgeKey(bo.load(operation).Batch))
+	b := bo.load(operation).Batch
+	bo.forgetFailures(b)
+	bo.Rows.Delete(batchAgeKey(b))
 	bo.Rows.Delete(batchKey(batchActive, operation))
 	bo.Rows.Delete(batchKey(batchSuspended, operation))
 	bo.Rows.Delete(batchKey(batchByKey, operation))
@@ -228,6 +229,7 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 	answer := new(api.Batches)
 	if operation != 0 {
 		if part := bo.load(operation); part != nil && scope.HasBatch(part.Batch.Plan) {
+			bo.explainFailures(part.Batch)
 			answer.Batches = []*api.Batch{part.Batch}
 		}
 		return answer

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -270,10 +269,7 @@ func (r *sliceRun) count(instance uint64, result state.Result) {
 		return
 	}
 	b.Failed++
-	if len(b.Failures) < maxBatchFailures {
-		detail := strings.ToValidUTF8(result.Detail[:min(len(result.Detail), maxFailureDetail)], "")
-		b.Failures = append(b.Failures, &api.BatchFailure{InstanceKey: instance, Detail: detail})
-	}
+	r.listFailure(b, instance, result.Detail)
 }
 
 // modification turns the plan's moves into instructions for one instance. A source is terminated, and its
