@@ -110,6 +110,9 @@ func (n *delayingNetwork) advance(ticks int) {
 			if r.Pending().Delivering || r.FirstTimer() <= n.now {
 				n.commit(r, work(1, 4, 0))
 			}
+			if r.Pending().NextTask <= n.now { // A leader also does these, such as the starts that a signal's entry had no time for.
+				n.commit(r, &record.Command{Work: &record.Work{Sweeps: 4, TasksOnly: true}})
+			}
 		}
 	}
 }
