@@ -92,7 +92,7 @@ func lookUpOf(command []byte, processID string, deadline time.Duration) *router.
 	cmd := decodeOwn(command)
 	question := &api.Request{RequestId: cmd.Request.RequestId}
 	if op := cmd.Request.GetPublish(); op != nil {
-		question.Op = &api.Request_Publish{Publish: &api.Publish{Name: op.Name, CorrelationKey: op.CorrelationKey}}
+		question.Op = &api.Request_Publish{Publish: &api.Publish{Name: op.Name, CorrelationKey: op.CorrelationKey, Starts: op.Starts}}
 	} else {
 		question.Op = &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: cmd.Request.GetStart().BusinessId}}
 	}

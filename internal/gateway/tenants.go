@@ -103,7 +103,10 @@ func (p *passage) chooseTenants() *api.Response {
 	}
 	poll := p.req.GetActivateJobs()
 	named := poll.GetTenants()
-	if p.req.Tenant != "" && (len(named) == 0 || slices.Contains(named, api.AllTenants)) {
+	if p.req.Tenant != "" {
+		if len(named) > 0 && !slices.Contains(named, api.AllTenants) && !slices.Contains(named, p.req.Tenant) {
+			return api.Failure(api.Code_INVALID_ARGUMENT, "the poll's tenants do not include %q, which the request or its header %s names: give one of them", p.req.Tenant, api.TenantHeader)
+		}
 		named = only(p.req.Tenant)
 	}
 	for _, id := range named {

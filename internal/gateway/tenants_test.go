@@ -39,6 +39,11 @@ func TestTheEngineIsToldTheTenantsOfAWideCaller(t *testing.T) {
 	require.Equal(t, []string{api.AllTenants}, pass(writer, &api.Request{Op: poll()}).GetActivateJobs().Tenants)
 	require.Equal(t, api.Qualify("acme", "a"), pass(writer, &api.Request{Tenant: "acme", Op: poll(api.AllTenants)}).GetActivateJobs().Type)
 
+	require.Equal(t, api.Qualify("acme", "a"), pass(writer, &api.Request{Tenant: "acme", Op: poll("globex", "acme")}).GetActivateJobs().Type)
+	var differing *api.Response
+	gateway.Checked(new(lastRequest)).Submit(api.WithCaller(t.Context(), writer), &api.Request{Tenant: "acme", Op: poll("globex")}, func(r *api.Response) { differing = r })
+	require.Equal(t, api.Code_INVALID_ARGUMENT, differing.Code)
+
 	byKey := &api.Request_EvaluateConditions{EvaluateConditions: &api.EvaluateConditions{DefinitionKey: 7}}
 	require.Equal(t, api.Qualify("acme", "id"), pass(writer, &api.Request{RequestId: "id", Op: byKey}).RequestId)
 

@@ -276,7 +276,14 @@ func (mb *CorrelationBuffers) WouldStart(cmd *record.Command, op *api.Publish) b
 	if _, known := mb.keptAnswer(cmd, op); known || mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
 		return false
 	}
-	return slices.ContainsFunc(mb.StartEvents.LookUp(false, op.Name), func(definition uint64) bool {
+	starts := op.Starts
+	if len(starts) == 0 {
+		starts = mb.StartEvents.LookUp(false, op.Name)
+	}
+	return slices.ContainsFunc(starts, func(definition uint64) bool {
+		if !mb.Models.HasLogged(definition) {
+			return true // Its process is unknown here.
+		}
 		consumer := b.Consumer(mb.Models.Definition(definition).ProcessId)
 		return consumer.First == nil && consumer.Started == 0
 	})

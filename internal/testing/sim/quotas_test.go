@@ -256,3 +256,21 @@ func TestAQuotaOfStoredBytesHoldsWhileShardsSplit(t *testing.T) {
 		})
 	})
 }
+
+func TestAMessageThatNamesAnEarlierVersionIsHeldToTheQuota(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.foundAcme()
+		deploy := func(sketch string) uint64 {
+			op := deployment(sketched("scan", sketch).Content)
+			return w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Tenant: "acme", Op: op}, w.nodes...).GetDeployment().Definitions[0].Key
+		}
+		earlier := deploy("scanned: startEvent; message scanned\nscanned -> end")
+		deploy("wait: receiveTask; message scanned =1\nstart -> wait")
+		w.tryStarts("acme", 1, time.Millisecond, 0, "nothing")
+		w.holdAcmeTo(&api.Quota{StoredBytes: 1})
+		op := &api.Publish{Name: "scanned", CorrelationKey: "depot", Starts: []uint64{earlier}}
+		_, r := w.exchange(w.anyNode(), &api.Request{RequestId: w.fresh("id"), Tenant: "acme", Op: &api.Request_Publish{Publish: op}})
+		w.must(r.IsOverQuota(), "the message got %v", r)
+	})
+}
