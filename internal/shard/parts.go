@@ -75,7 +75,7 @@ func (s *Shard) connectParts() {
 	s.directory = signals.Directory{
 		State: all, KeptIDs: &s.keptIDs, Models: s.models, Instances: &s.instances, Starts: &s.starts, CallTrees: &s.callTrees,
 		Fanouts: &s.fanouts, Retained: &s.retained, Outbox: &s.outbox, Barriers: &s.barriers, DeliverLocal: s.receiver.deliverLocal,
-		EraseThrown: s.eraser.EraseThrown,
+		NoteThrown: s.eraser.NoteThrown, EraseThrown: s.eraser.EraseThrown,
 	}
 	s.signalWaits = signals.Waits{State: all, Fanouts: &s.fanouts, Retained: &s.retained, CallTrees: &s.callTrees, Outbox: &s.outbox}
 	s.fanouts = signals.Fanouts{

@@ -26,12 +26,15 @@ func (e *Eraser) eraseReceived(instance uint64, steps []byte) {
 
 // eraseCopiesIn is given each auxiliary row of an erased instance.
 func (e *Eraser) eraseCopiesIn(instance uint64, key rows.Key) {
-	switch key[rows.KindOfAuxAt] {
-	case rows.AuxChunk:
-		e.eraseReceived(instance, e.Rows.Get(key)[8:])
-	case rows.AuxThrownSignal:
+	e.eraseReceived(instance, e.Instances.StepsIn(key))
+	if key[rows.KindOfAuxAt] == rows.AuxThrownSignal {
 		e.EraseThrown(instance, rows.TextAt(key, rows.KindOfAuxAt+1))
 	}
+}
+
+// NoteThrown is told of each signal that is thrown with variables. A journal leaves out the names that its model has.
+func (e *Eraser) NoteThrown(thrower uint64, name string) {
+	e.Rows.Put(rows.Aux(thrower, rows.AuxThrownSignal).Text(name), []byte{})
 }
 
 // EraseThrown tells the shard of a signal's name, if the thrower has been erased.
