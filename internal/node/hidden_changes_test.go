@@ -70,6 +70,7 @@ func (c *company) answersOf(role string, probes []*api.Request) (answers []strin
 			continue
 		}
 		r := c.askers[c.tokens[role]](proto.CloneOf(probe))
+		r.CatalogVersion = 0
 		if found := r.GetFound(); found != nil {
 			found.Coverage = nil
 		}
