@@ -68,10 +68,19 @@ func Record(ctx context.Context, cfg Config) (err error) {
 	log := record.NewWriter(file)
 	defer func() { err = errors.Join(err, log.Flush(), file.Close()) }()
 	log.Write(record.Entry{Run: &record.Run{Seed: cfg.Seed, Began: record.Now(), Skew: cfg.Skew}})
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watcher.Go(func() { log.WatchClock(ctx) })
 	if len(cfg.Addresses) > 0 {
 		return drive(ctx, cfg, log, nil)
 	}
+	return driveLocal(ctx, cfg, log)
+}
 
+// driveLocal starts a cluster, and watches it and its machine during the run.
+func driveLocal(ctx context.Context, cfg Config, log *record.Writer) (err error) {
 	cluster := localcluster.Config{Nodes: cfg.Nodes, Binary: cfg.Binary, Dir: cfg.Dir}
 	if cfg.Arbiters {
 		cluster.Flags = []string{"--arbiter", "also"}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -12,11 +13,25 @@ import (
 	"github.com/millrace-io/millrace/internal/tools/verify/faults"
 )
 
+// keptOnFailure returns a folder that is removed only if the test passes.
+func keptOnFailure(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "millrace-verify-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the record and the logs are in", dir)
+		} else {
+			require.NoError(t, os.RemoveAll(dir))
+		}
+	})
+	return dir
+}
+
 // run builds the engine with the given tags, and verifies it.
 func run(t *testing.T, tags string, cfg Config) *check.Report {
 	t.Parallel()
 	cfg.Binary = filepath.Join(t.TempDir(), "millrace")
-	cfg.Dir = t.ArtifactDir()
+	cfg.Dir = keptOnFailure(t)
 	cfg.Progress = t.Output()
 	cfg.Rate = 30
 	cfg.Seed = 1

@@ -57,7 +57,7 @@ func messagesBeatDeadlines(h *history, t *tally) {
 			due := timer.opened.DueAt
 			for _, m := range messages {
 				takenBefore := slices.ContainsFunc(m.effects, func(s *step) bool { return s.in == in && s.Version < w.opened.Version })
-				if takenBefore || m.acked.Add(h.slack) >= due || w.openBy() > m.offered.Add(m.TTL) {
+				if takenBefore || h.latest(m.acked) >= due || w.openBy() > m.offered.Add(m.TTL) {
 					continue
 				}
 				t.expect(w.closed.Type != record.TimerFired || w.admitsMiss(), m.acked,

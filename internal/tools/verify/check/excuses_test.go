@@ -83,18 +83,33 @@ func TestAReportNamesWhatOnlyAStallHasExcused(t *testing.T) {
 	require.Contains(t, report.String(), "Excused only by these stalls: 1 of timer-within-5s")
 }
 
-func TestAClockThatMovedExcusesOnlyTimesThatAreOffByAsMuch(t *testing.T) {
-	for shift, excused := range map[time.Duration]bool{0: false, time.Millisecond: false, 2 * time.Second: true, 3 * time.Second: false} {
+func TestAClockThatMovedExcusesOnlyLaterTimesThatAreOffByAsMuch(t *testing.T) {
+	step := func(from int, shift time.Duration) *record.ClockStep {
+		return &record.ClockStep{From: at(from), Shift: shift}
+	}
+	for name, c := range map[string]struct {
+		steps   []*record.ClockStep
+		excused bool
+	}{
+		"no step":                {nil, false},
+		"a small one":            {[]*record.ClockStep{step(0, time.Millisecond)}, false},
+		"a large one":            {[]*record.ClockStep{step(0, 2*time.Second)}, true},
+		"one that is taken back": {[]*record.ClockStep{step(0, 2*time.Second), step(auditAt, 0)}, true},
+		"a later one":            {[]*record.ClockStep{step(auditAt, 2*time.Second)}, false},
+		"a jump":                 {[]*record.ClockStep{step(0, 3*time.Second)}, false},
+		"as much in steps":       {[]*record.ClockStep{step(0, time.Second), step(1, 2*time.Second), step(2, 3*time.Second)}, true},
+	} {
 		s := clean()
 		plants["timer-start-never-early"](s)
-		s.Audit.ClockShift = shift
-		require.Equal(t, excused, Check(s.Record).Err() == nil, "after a move of %v", shift)
+		s.ClockSteps = c.steps
+		require.Equal(t, c.excused, Check(s.Record).Err() == nil, name)
 	}
 }
 
 func TestAClockThatMovedIsNamedBesideAViolationAndExcusesNoLateTimer(t *testing.T) {
 	s := clean()
 	s.Audit.ClockShift = -720 * time.Millisecond
+	s.ClockSteps = []*record.ClockStep{{Shift: s.Audit.ClockShift}}
 	require.NoError(t, Check(s.Record).Err())
 	plants["timer-within-5s"](s)
 	require.ErrorContains(t, Check(s.Record).Err(), "clock moved by -720 ms")

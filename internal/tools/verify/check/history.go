@@ -32,8 +32,8 @@ type history struct {
 	// strays are the events that claim to be caused by a request nobody made.
 	strays []*step
 	live   *liveness
-	// slack is how far a right time of the engine's may be from the recorder's.
-	slack time.Duration
+	// allowed has the steps from which the slack is greater.
+	allowed []record.ClockStep
 }
 
 // A request is a write, with all its calls and all that came of it.
@@ -63,17 +63,10 @@ func (r *request) String() string {
 	return text + ")"
 }
 
-// maxShift is the most that the slack grows by if this machine's clock moves. The cluster's time follows such a step only slowly, so stamps
-// and due times lie anywhere between the old clock and the new. After a longer jump, the shards wait.
-const maxShift = 2 * time.Second
-
 func newHistory(r *record.Record, tolerated []string) *history {
 	h := &history{
 		Record: r, byToken: map[string]*request{}, byKey: map[record.Key]*instance{},
-		live: newLiveness(r, tolerated), slack: r.Run.Skew + rounding,
-	}
-	if shift := r.Audit.ClockShift.Abs(); shift <= maxShift {
-		h.slack += shift
+		live: newLiveness(r, tolerated), allowed: allowances(r.ClockSteps),
 	}
 	h.groupCalls()
 	h.indexNames()

@@ -100,7 +100,7 @@ func backOffsAreKept(h *history, t *tally) {
 		for _, s := range where(in.steps, func(s *step) bool { return s.Type == record.JobBackOffStarted }) {
 			for _, lease := range in.leases {
 				if lease.Job == s.Key && lease.Sent > s.by && !h.mayHaveLostLeases(in.Key, s.after, lease.Done) {
-					t.expect(lease.Done.Add(h.slack) >= s.DueAt, lease.Done, "job %d was handed out by %s, after %s until %s", s.Key, &lease.Exchange, s, s.DueAt)
+					t.expect(h.latest(lease.Done) >= s.DueAt, lease.Done, "job %d was handed out by %s, after %s until %s", s.Key, &lease.Exchange, s, s.DueAt)
 				}
 			}
 		}

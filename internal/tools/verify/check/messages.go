@@ -115,7 +115,7 @@ func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 		for _, in := range slices.Concat(box.receivers...) {
 			for _, w := range in.waitsFor(box.messages[0].Name) {
 				for _, m := range box.messages {
-					if h.claimedAfter(w) > m.acked.Add(m.TTL+drift+h.slack) {
+					if h.claimedAfter(w) > h.latest(m.acked.Add(m.TTL+drift)) {
 						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}
@@ -191,7 +191,7 @@ func messageStatusesAreTrue(h *history, t *tally) {
 		case "BUFFERED":
 			ok = len(receivers) == 0 && status.Sent < h.lastAcknowledgedLife(m).Add(m.TTL+deadline)
 		case "EXPIRED":
-			ok = len(receivers) == 0 && status.Done.Add(h.slack) >= m.offered.Add(m.TTL)
+			ok = len(receivers) == 0 && h.latest(status.Done) >= m.offered.Add(m.TTL)
 		}
 		t.expect(ok && slices.Equal(receivers, slices.Sorted(slices.Values(status.Takers))), m.acked,
 			"%s was taken by %v, but its status %s is %q, delivered to %v", m, receivers, &status.Exchange, status.State, status.Takers)

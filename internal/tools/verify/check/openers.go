@@ -70,9 +70,9 @@ func (h *history) wasAnswered(w *wait, by record.Time) bool {
 func (h *history) findCauses(waits []*wait) {
 	for _, w := range waits {
 		w.held = h.heldReply(w)
-		w.causedAfter = w.prompt.Time.Add(-h.slack)
+		w.causedAfter = h.earliest(w.prompt.Time)
 		if w.timer != nil { // One that was set for the past counts from its own cause.
-			w.causedAfter = min(w.causedAfter, max(w.timer.causedAfter, w.timer.opened.DueAt.Add(-h.slack)))
+			w.causedAfter = min(w.causedAfter, max(w.timer.causedAfter, h.earliest(w.timer.opened.DueAt)))
 		}
 		if w.behind != nil && !w.held {
 			w.causedAfter = min(w.causedAfter, max(w.behind.causedAfter, w.prompt.cause.offered))

@@ -89,7 +89,7 @@ func (h *history) meetsBacklog(c *record.Call) bool {
 	}
 	earlier := where(h.published[pair{c.Name, c.Box}], func(m *request) bool { return m.offered < c.Done })
 	backlog := where(earlier, func(m *request) bool { return len(m.effects) > 0 && m.effects[0].Time.Add(drift) >= c.Sent })
-	behind := slices.ContainsFunc(backlog, func(m *request) bool { return m.acked < m.effects[0].Time.Add(h.slack) })
+	behind := slices.ContainsFunc(backlog, func(m *request) bool { return m.acked < h.latest(m.effects[0].Time) })
 	unanswered := where(earlier, func(m *request) bool { return m.acked > c.Sent })
 	return len(backlog) >= busyKeyBacklog && behind || len(unanswered) >= fullQueue
 }

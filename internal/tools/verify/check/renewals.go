@@ -15,7 +15,7 @@ import (
 func (h *history) possibleRenewals(m *request) []*record.Call {
 	return where(m.calls, func(c *record.Call) bool {
 		alreadyTaken := slices.ContainsFunc(m.effects, func(s *step) bool { return s.by < c.Sent })
-		stillAlive := appliedBy(c).Add(h.slack) < m.offered.Add(m.TTL)
+		stillAlive := h.latest(appliedBy(c)) < m.offered.Add(m.TTL)
 		return c != m.ack && !c.Refused() && !alreadyTaken && !stillAlive
 	})
 }
@@ -32,14 +32,14 @@ func appliedBy(c *record.Call) record.Time {
 // and the life that it began lasted until the wait opened.
 func (h *history) mayHaveRenewedFor(m *request, w *wait) bool {
 	return slices.ContainsFunc(h.possibleRenewals(m), func(c *record.Call) bool {
-		return c.Sent <= w.triggers[0].by && h.claimedAfter(w) <= appliedBy(c).Add(m.TTL+drift+h.slack)
+		return c.Sent <= w.triggers[0].by && h.claimedAfter(w) <= h.latest(appliedBy(c).Add(m.TTL+drift))
 	})
 }
 
 // mayHaveBeenOvertaken reports whether a renewal explains why a later message was taken before m:
 // m can have expired by that delivery, and can have begun a new life after the other was sent.
 func (h *history) mayHaveBeenOvertaken(m *request, delivery *step) bool {
-	deliveredBy := min(delivery.by, delivery.Time).Add(drift + h.slack)
+	deliveredBy := h.latest(min(delivery.by, delivery.Time).Add(drift))
 	if m.Op != record.Publish || m.offered.Add(m.TTL) > deliveredBy {
 		return false
 	}
@@ -61,7 +61,7 @@ func (h *history) lastAcknowledgedLife(m *request) record.Time {
 // If an earlier repeat may have renewed it already, this one may have added nothing.
 func (h *history) aliveAfter(m *request, repeat *record.Call) record.Time {
 	renewedBefore := slices.ContainsFunc(h.possibleRenewals(m), func(c *record.Call) bool {
-		return c != repeat && c.Sent < repeat.Done && appliedBy(c).Add(m.TTL+drift+h.slack) >= repeat.Sent
+		return c != repeat && c.Sent < repeat.Done && h.latest(appliedBy(c).Add(m.TTL+drift)) >= repeat.Sent
 	})
 	if renewedBefore {
 		return repeat.Sent
@@ -79,7 +79,7 @@ func repeatsRenewExpiredMessages(h *history, t *tally) {
 		}
 		for _, m := range box.messages {
 			for _, c := range h.possibleRenewals(m) {
-				if m.ID == "" || !c.OK() || c.Sent <= m.acked.Add(m.TTL+drift+h.slack) {
+				if m.ID == "" || !c.OK() || c.Sent <= h.latest(m.acked.Add(m.TTL+drift)) {
 					continue
 				}
 				aliveUntil := h.aliveAfter(m, c)

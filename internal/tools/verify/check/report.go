@@ -35,7 +35,7 @@ type Report struct {
 	RecorderStalls Stalls `json:"recorderStalls"`
 	// SlowestSyncsMs is the highest mean time of a sync of that disk over a few seconds. It excuses nothing.
 	SlowestSyncsMs float64 `json:"slowestSyncsMs,omitempty"`
-	// ClockShiftMs is how far the machine's clock moved during the run, if that is more than the skew. Up to 2 s are allowed for where the engine's times meet the recorder's.
+	// ClockShiftMs is how far the machine's clock moved during the run, if that is more than the skew. Each step of up to 2 s is allowed for from then on, where the engine's times meet the recorder's.
 	ClockShiftMs int64 `json:"clockShiftMs,omitempty"`
 	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
 	// The nodes may have caused a stall themselves, so these must not pass unseen.
@@ -121,7 +121,7 @@ func (r *Report) Err() error {
 	}
 	if ids := with[Violated]; len(ids) > 0 {
 		if r.ClockShiftMs != 0 {
-			return fmt.Errorf("violated: %s; but this machine's clock moved by %d ms during the run, which breaks the rules about time, so repeat the run",
+			return fmt.Errorf("violated: %s; this machine's clock moved by %d ms during the run, which is allowed for unless it jumped by over 2 s at once",
 				strings.Join(ids, ", "), r.ClockShiftMs)
 		}
 		return fmt.Errorf("violated: %s", strings.Join(ids, ", "))

@@ -112,7 +112,7 @@ func signalsArePrompt(h *history, t *tally) {
 // committed is a time before which s was not committed. Unlike s.after, it also
 // believes the engine's stamp, which another rule keeps from running ahead.
 func (h *history) committed(s *step) record.Time {
-	if stamp := s.Time.Add(-h.slack); stamp > s.after && stamp <= s.by {
+	if stamp := h.earliest(s.Time); stamp > s.after && stamp <= s.by {
 		return stamp
 	}
 	return s.after

@@ -78,15 +78,15 @@ func timersStartOnceATurn(h *history, t *tally) {
 // turn, because the other goes on firing until the shard hears of the deployment.
 func (h *history) mayBeginAt(c *cycle, due record.Time) bool {
 	onBeat := due == c.Due || !c.first && due > c.Due && due.Sub(c.Due)%c.Delay == 0
-	mayBeLate := c.Due.Add(-h.slack-lead) < c.acked
-	atDeployment := c.sent <= due.Add(h.slack) && due.Add(-h.slack-lead) <= max(c.acked, c.replacedUntil)
+	mayBeLate := h.earliest(c.Due).Add(-lead) < c.acked
+	atDeployment := c.sent <= h.latest(due) && h.earliest(due).Add(-lead) <= max(c.acked, c.replacedUntil)
 	return onBeat || mayBeLate && due > c.Due && atDeployment
 }
 
 func timerStartsAreNeverEarly(h *history, t *tally) {
 	for _, c := range h.cycles() {
 		for _, s := range c.firings {
-			t.expect(min(s.by, s.Time).Add(h.slack) >= s.DueAt, min(s.DueAt, s.by), "%s fired before it was due at %s", s, s.DueAt.UTC())
+			t.expect(h.latest(min(s.by, s.Time)) >= s.DueAt, min(s.DueAt, s.by), "%s fired before it was due at %s", s, s.DueAt.UTC())
 		}
 	}
 }
@@ -101,7 +101,7 @@ func timerStartsArePunctual(h *history, t *tally) {
 		}
 		for _, s := range c.firings {
 			if set != record.Never {
-				t.expect(s.DueAt <= set.Add(c.Delay+h.slack), set, "%s is due at %s, so %s left out a turn after %s", s, s.DueAt, c, set)
+				t.expect(s.DueAt <= h.latest(set.Add(c.Delay)), set, "%s is due at %s, so %s left out a turn after %s", s, s.DueAt, c, set)
 			}
 			by := h.turnOwedBy(c, s)
 			if by != record.Never && h.live.keyUp(s.in.Key, s.DueAt, by) {
@@ -166,7 +166,7 @@ func signalsStartEachProcessOnce(h *history, t *tally) {
 		for _, d := range listening[signal.Name] {
 			starts := where(signal.effects, func(s *step) bool { return s.starts() && s.in.Process == d.Process })
 			owed := signal.ack != nil && d.acked < signal.sent
-			ok := len(starts) == 0 && !owed || len(starts) == 1 && starts[0].Time <= signal.acked.Add(lead+h.slack)
+			ok := len(starts) == 0 && !owed || len(starts) == 1 && starts[0].Time <= h.latest(signal.acked.Add(lead))
 			t.expect(ok, signal.sent, "%s started %s as %v", signal, d.Process, starts)
 		}
 	}

@@ -32,7 +32,7 @@ func (h *history) timers() (all []timer) {
 func timersAreDueWhenAsked(h *history, t *tally) {
 	for _, timer := range h.timers() {
 		due := timer.opened.DueAt
-		t.expect(timer.earliest.Add(-h.slack) <= due && due <= timer.latest.Add(h.slack), timer.opened.caused,
+		t.expect(h.earliest(timer.earliest) <= due && due <= h.latest(timer.latest), timer.opened.caused,
 			"%s is due at %s, not between %s and %s", timer.opened, due.UTC(), timer.earliest, timer.latest)
 	}
 }
@@ -41,7 +41,7 @@ func timersAreNeverEarly(h *history, t *tally) {
 	for _, timer := range h.timers() {
 		for _, fired := range timer.triggers {
 			due := max(timer.earliest, timer.opened.DueAt)
-			t.expect(min(fired.by, fired.Time).Add(h.slack) >= due, min(due, fired.by), "%s fired before it was due at %s", fired, due.UTC())
+			t.expect(h.latest(min(fired.by, fired.Time)) >= due, min(due, fired.by), "%s fired before it was due at %s", fired, due.UTC())
 		}
 	}
 }
@@ -50,7 +50,7 @@ func timersAreNeverEarly(h *history, t *tally) {
 func shardTimeIsNotDragged(h *history, t *tally) {
 	for _, in := range h.instances {
 		for _, s := range in.steps {
-			ok := s.Time <= s.by.Add(h.slack) || s.Time <= s.by.Add(lead+h.slack) && !h.underWrongClock(s)
+			ok := s.Time <= h.latest(s.by) || s.Time <= h.latest(s.by.Add(lead)) && !h.underWrongClock(s)
 			t.expect(ok, s.by, "%s is stamped in the future, at %s", s, s.Time.UTC())
 		}
 	}

@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/millrace-io/millrace/internal/platform/nap"
-	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/tools/localcluster"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
@@ -65,22 +63,8 @@ func (in *Injector) Close() error {
 		in.down[n] = true
 	}
 	in.network.close()
-	in.recordPanics()
+	in.recordAlarms()
 	return in.Cluster.Close()
-}
-
-// recordPanics counts a panic on an apply loop as a node that ended by itself. The node
-// survives one, so only its log shows it.
-func (in *Injector) recordPanics() {
-	for _, n := range in.Cluster.Nodes {
-		log, _ := os.ReadFile(n.LogFile) // A node that never started has none.
-		if at := bytes.Index(log, []byte(replica.PanicMessage)); at >= 0 {
-			now := record.Now().UTC()
-			in.log.Write(record.Entry{Fault: &record.Fault{
-				From: now, Until: now, Kind: record.Exit, Nodes: []string{n.HTTP}, Effect: fmt.Sprintf("earlier in the run, %.500s", log[at:]),
-			}})
-		}
-	}
 }
 
 func clockFile(n *localcluster.Node) string { return n.DataDir + ".clock" }

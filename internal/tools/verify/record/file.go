@@ -34,6 +34,7 @@ type Entry struct {
 	Definitions  *DefinitionSearch `json:",omitempty"`
 	Intervention *Intervention     `json:",omitempty"`
 	Syncs        *Syncs            `json:",omitempty"`
+	ClockStep    *ClockStep        `json:",omitempty"`
 }
 
 // A Writer appends entries to a record, from any goroutine.
@@ -86,6 +87,7 @@ type Record struct {
 	Definitions   []*DefinitionSearch
 	Interventions []*Intervention
 	Syncs         []*Syncs
+	ClockSteps    []*ClockStep
 }
 
 const (
@@ -181,6 +183,8 @@ func (r *Record) add(e Entry) {
 		r.Interventions = append(r.Interventions, e.Intervention)
 	case e.Syncs != nil:
 		r.Syncs = append(r.Syncs, e.Syncs)
+	case e.ClockStep != nil:
+		r.ClockSteps = append(r.ClockSteps, e.ClockStep)
 	case e.Audit != nil:
 		r.Audit = *e.Audit
 	}

@@ -101,17 +101,18 @@ func (a *actor) readView(key record.Key, minVersion int) (record.Read, string) {
 }
 
 // search looks for one instance. An empty answer says that the views lack it,
-// unless its shard is among those that did not answer.
+// unless it may be partial and its shard is among those that did not answer.
 func (a *actor) search(key record.Key) {
 	var answer struct {
 		Items         []summary
 		MissingShards []int
 	}
-	reply := a.exchange(a.ctx, a.anyNode(), post("/v2/process-instances/search?allowPartial=true", object{"filter": object{"processInstanceKey": key}}), &answer)
+	path, isDefault := a.searchPath()
+	reply := a.exchange(a.ctx, a.anyNode(), post(path, object{"filter": object{"processInstanceKey": key}}), &answer)
 	for _, item := range answer.Items {
 		a.note(item.read(reply, record.FromSearch, key))
 	}
-	if len(answer.Items) == 0 && !slices.ContainsFunc(answer.MissingShards, func(shard int) bool { return a.mayHold(shard, key) }) {
+	if len(answer.Items) == 0 && (isDefault || !slices.ContainsFunc(answer.MissingShards, func(shard int) bool { return a.mayHold(shard, key) })) {
 		a.note(summary{}.read(reply, record.FromSearch, key))
 	}
 }

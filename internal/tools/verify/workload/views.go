@@ -74,10 +74,19 @@ func (a *actor) demand() position {
 	return p
 }
 
+// searchPath returns that of a default search half of the time. Its empty page means that nothing more matches, whatever else it says.
+func (a *actor) searchPath() (path string, isDefault bool) {
+	if a.chance(0.5) {
+		return "/v2/process-instances/search", true
+	}
+	return "/v2/process-instances/search?allowPartial=true", false
+}
+
 // listActive pages through a search, each page through another node.
 func (a *actor) listActive(process string) {
 	search := record.Search{Process: a.prefix + process}
 	page := object{"limit": oneOf(a, 3, 100)}
+	path, isDefault := a.searchPath()
 	for asked := a.demand(); ; asked = nil {
 		var got struct {
 			reflection
@@ -94,9 +103,13 @@ func (a *actor) listActive(process string) {
 		if asked != nil {
 			body["minPosition"] = asked.String()
 		}
-		reply := a.exchange(a.ctx, a.anyNode(), post("/v2/process-instances/search?allowPartial=true", body), &got)
+		reply := a.exchange(a.ctx, a.anyNode(), post(path, body), &got)
 		if !reply.OK() {
 			return
+		}
+		if isDefault && len(got.Items) == 0 {
+			got.MissingShards = nil
+			got.Page.HasMore = false
 		}
 		search.Pages = append(search.Pages, a.answer(reply, got.reflection, asked))
 		for _, item := range got.Items {
