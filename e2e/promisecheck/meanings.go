@@ -297,6 +297,12 @@ func playMeaning(s *Story) {
 	}
 }
 
+// A surplus is how many more completions of an element would break a rule.
+type surplus struct {
+	process, element string
+	count            int64
+}
+
 func (v *verdict) meaning(s *Story, byProcess map[string][][]Event) {
 	deployed := s.one("deploy")
 	if v.need("M1-runs", deployed.ok(), v.about(s, "%s", deployed.reply())); !deployed.ok() {
@@ -321,6 +327,11 @@ func (v *verdict) meaning(s *Story, byProcess map[string][][]Event) {
 				}
 			}
 			total += steps
+		}
+		if isRun := len(byProcess[process]) > 0; isRun && ordered && !early && want > 0 {
+			v.surpluses["M1-order"] = surplus{process, end, total + 1}
+		} else if isRun && !ordered && total == want {
+			v.surpluses[blockRules[kind]] = surplus{process, id, 1}
 		}
 		if ordered {
 			v.need("M1-order", !early, v.about(s, "%s completed before %s had run %d times for it", end, step, want))

@@ -5,7 +5,10 @@ package main
 import (
 	"fmt"
 	"maps"
+	"reflect"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // planted spoils a copy of the record in one way at a time, and wants the named rule to find more than it did before.
@@ -51,10 +54,17 @@ func planted(rec *Record, clean *verdict) bool {
 	read := func(r *Record, kind string) *Read {
 		return &r.Reads[slices.IndexFunc(r.Reads, func(x Read) bool { return x.Kind == kind && x.Status == 200 && (kind != "journal" || x.N > 0) })]
 	}
-	plants := []struct {
+	missed := func(kind string) func(*Record) {
+		return func(r *Record) {
+			q, key, _ := find(r, "start", "nap", nil)
+			r.Reads = append(r.Reads, Read{Kind: kind, Instance: key, Sent: q.ackAt() + 1, Got: q.ackAt() + 2, Status: 404})
+		}
+	}
+	type planting struct {
 		what, rule string
 		do         func(*Record)
-	}{
+	}
+	plants := []planting{
 		{"an acknowledged start is gone", "lost", func(r *Record) { _, key, _ := find(r, "start", "nap", nil); delete(r.Journals, key) }},
 		{"a start made two instances", "doubled", func(r *Record) { _, key, _ := find(r, "start", "nap", nil); r.Journals[key+1] = r.Journals[key] }},
 		{"a direct message is gone", "lost", func(r *Record) { _, key, i := find(r, "direct", "", nil); erase(&r.Journals[key][i]) }},
@@ -97,10 +107,7 @@ func planted(rec *Record, clean *verdict) bool {
 		}},
 		{"an entry changed after it was read", "read-changed", func(r *Record) { read(r, "journal").Digest++ }},
 		{"a journal read went back", "read-backwards", backwards("state")},
-		{"a read missed an acknowledged write", "read-misses-write", func(r *Record) {
-			q, key, _ := find(r, "start", "nap", nil)
-			r.Reads = append(r.Reads, Read{Kind: "state", Instance: key, Sent: q.ackAt() + 1, Got: q.ackAt() + 2, Status: 404})
-		}},
+		{"a read missed an acknowledged write", "read-misses-write", missed("state")},
 		{"a timer was stamped early", "timer-early", func(r *Record) { _, e := nap(r); e.Time = e.Due - ms }},
 		{"a timer was seen early", "timer-early", func(r *Record) {
 			key, e := nap(r)
@@ -125,10 +132,21 @@ func planted(rec *Record, clean *verdict) bool {
 		{"a search hid a missing shard", "position-silent", func(r *Record) {
 			r.Positions = append(slices.Clone(r.Positions), Position{Sent: r.Quiet, Got: r.Quiet})
 		}},
+		{"a default search gave an empty page without all shards", "search-silent", func(r *Record) {
+			r.Positions = append(slices.Clone(r.Positions), Position{Sent: r.Quiet, Got: r.Quiet, Missing: 1, MustBeWhole: true})
+		}},
+		{"a view missed an acknowledged write", "view-misses-write", missed("view")},
+		{"a later request was stamped earlier", "stamp-backwards", func(r *Record) {
+			_, key, i := find(r, "start", "nap", nil)
+			r.Journals[key][i].Time = rec.Began - 60*sec
+		}},
 		{"an accepted start did not run to its end", "start-dropped", func(r *Record) {
 			_, key, _ := find(r, "start", "ship", nil)
 			r.Journals[key] = r.Journals[key][:4]
 		}},
+	}
+	for _, alarm := range slices.Sorted(maps.Keys(alarms)) {
+		plants = append(plants, planting{fmt.Sprintf("a node logged %q", alarm), alarms[alarm], func(r *Record) { r.Logs = []Log{{Text: "started" + alarm}} }})
 	}
 	// own gives the journal and the event that a call of a story led to, in a copy that may be spoilt.
 	own := func(r *Record, kind, label string) (*Story, uint64, *Event) {
@@ -175,10 +193,7 @@ func planted(rec *Record, clean *verdict) bool {
 		}
 	}
 	if len(rec.Stories) > 0 && *storyNames == "all" {
-		plants = append(plants, []struct {
-			what, rule string
-			do         func(*Record)
-		}{
+		plants = append(plants, []planting{
 			{"a modification is gone", "lost", vanish("modify", "modify")},
 			{"a resumption is there twice", "doubled", add("suspend", "resume", func(*Story, *Event) {})},
 			{"a signal missed the wait that a request led to", "signal-wait-not-open", vanish("opens", "signal")},
@@ -255,22 +270,38 @@ func planted(rec *Record, clean *verdict) bool {
 			}},
 		}...)
 	}
-	caught := 0
-	for _, p := range plants {
+	copied := func() *Record {
 		r := &Record{Began: rec.Began, Stopped: rec.Stopped, Quiet: rec.Quiet, Reads: slices.Clone(rec.Reads), Positions: rec.Positions,
-			Spans: rec.Spans, Steps: rec.Steps, Ranges: rec.Ranges, Journals: maps.Clone(rec.Journals),
+			Spans: rec.Spans, Steps: rec.Steps, Ranges: rec.Ranges, Journals: maps.Clone(rec.Journals), FirstVersion: rec.FirstVersion,
 			Stories: rec.Stories, Polls: rec.Polls, Own: maps.Clone(rec.Own), Episodes: rec.Episodes, LeaderChanges: rec.LeaderChanges}
 		for _, q := range rec.Requests {
 			own := *q
 			r.Requests = append(r.Requests, &own)
 		}
-		p.do(r)
-		word := "MISSED"
-		if len(check(r).found[p.rule]) > len(clean.found[p.rule]) {
-			word = "caught"
+		return r
+	}
+	caught, sound := 0, copied()
+	before := check(sound).found
+	var checks sync.WaitGroup
+	words, cores := make([]string, len(plants)), make(chan struct{}, min(4, runtime.GOMAXPROCS(0)))
+	for i, p := range plants {
+		r := copied()
+		if p.do(r); reflect.DeepEqual(r, sound) {
+			words[i] = "CHANGED NOTHING, so not caught"
+			continue
+		}
+		cores <- struct{}{}
+		checks.Go(func() {
+			words[i] = map[bool]string{true: "caught", false: "MISSED"}[len(check(r).found[p.rule]) > len(before[p.rule])]
+			<-cores
+		})
+	}
+	checks.Wait()
+	for i, p := range plants {
+		if words[i] == "caught" {
 			caught++
 		}
-		fmt.Printf("planted: %s: %s by %s\n", p.what, word, p.rule)
+		fmt.Printf("planted: %s: %s by %s\n", p.what, words[i], p.rule)
 	}
 	fmt.Printf("%d of %d planted violations were caught\n", caught, len(plants))
 	return caught == len(plants)

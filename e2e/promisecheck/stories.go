@@ -141,7 +141,7 @@ func storyModels() []string {
 		process("xthrower", row(none, a, tag("endEvent", "xthrow", "", onSignal))),
 		process("xfarewell", row(none, tag("userTask", "xtask", "", ext(`<zeebe:userTask/><zeebe:taskListeners><zeebe:taskListener eventType="canceling" type="xjob"/></zeebe:taskListeners>`)))),
 	}
-	parts = slices.Concat(parts, consequenceModels(), belatedModels(), suspensionModels(), []string{pathsModel(), unansweredModel()})
+	parts = slices.Concat(parts, consequenceModels(), belatedModels(), suspensionModels(), dueTimeModels(), readerModels(), workerModels(), holdModels(), vignetteModels(), upkeepModels(), []string{pathsModel(), unansweredModel()})
 	names := []string{`<signal id="s-own" name="=sig"/><message id="m-begun" name="xbegun"/><message id="m-opens" name="xopens"/><message id="m-vacancy" name="xvacancy"/><message id="m-held" name="xheld"/>`,
 		`<message id="m-fixed" name="xa">` + ext(`<zeebe:subscription correlationKey="=sig"/>`) + `</message>`}
 	older := []string{process("xsame", mover...), process("xtimed", mover...), process("xdead-migrated", row(none, a)), process("xopens-migrated", row(none, a))}
@@ -1076,6 +1076,9 @@ func init() {
 	maps.Copy(storyKinds, mirrorKinds)
 	maps.Copy(storyKinds, tripletKinds)
 	maps.Copy(storyKinds, suspensionKinds)
+	for _, kinds := range []map[string]storyKind{dueTimeKinds, readerKinds, workerKinds, holdKinds, vignetteKinds, upkeepKinds} {
+		maps.Copy(storyKinds, kinds)
+	}
 	maps.Copy(storyKinds, unansweredKinds)
 }
 

@@ -27,8 +27,8 @@ func suspensionModels() []string {
 	}
 }
 
-// hasOldRules says that the run begins with an earlier release, whose suspended instances queue their inputs.
-func hasOldRules() bool { return *upgrade != "" }
+// hasOldRules says that the run begins before cluster version 4, when suspended instances queued their inputs and each shard had its own time.
+func (r *Record) hasOldRules() bool { return r.FirstVersion < 4 }
 
 // The messages in line for a suspended loop live for loopLife milliseconds, which is less than its suspension.
 const loopMessages, loopLife = 3, 2000
@@ -112,8 +112,15 @@ var suspensionKinds = map[string]storyKind{
 			v.need("held-step-lost", len(caught) == 1, v.about(s, "its error was caught %d times", len(caught)))
 			v.need("suspension-ignored", len(caught) == 0 || caught[0].Time >= resumed, v.about(s, "its error was caught before %v", s.one("resume")))
 		case "loop":
-			for _, c := range s.all("next") {
-				v.need("loop-lost-message", v.taken(c) != nil || !v.calm(s.Began, s.Ended), v.about(s, "%v expired in line for a suspended loop", c))
+			// Each turn must be shorter than the time to live, which begins anew with it.
+			results, began := s.all("result"), s.one("resume")
+			for i, c := range s.all("next") {
+				if i < len(results) && results[i].ackAt() >= began.first()+loopLife*ms-100*ms {
+					break
+				}
+				if v.need("loop-lost-message", v.taken(c) != nil, v.about(s, "%v expired in line for a suspended loop", c)); i < len(results) {
+					began = results[i]
+				}
 			}
 			return
 		}
@@ -123,7 +130,7 @@ var suspensionKinds = map[string]storyKind{
 
 // takenInSuspension wants some inputs to have been taken before the resumption of their instances.
 func (v *verdict) takenInSuspension(s *Story, inputs ...*Call) {
-	if hasOldRules() {
+	if v.hasOldRules() {
 		return
 	}
 	for _, c := range inputs {
@@ -150,7 +157,7 @@ func (v *verdict) suspensions(journals map[uint64][]Event) {
 			}
 			leaves := e.Type == "TIMER_FIRED" || e.Type == "SIGNAL_THROWN" || e.Type == "INSTANCE_COMPLETED" && !parentIsSuspended(journals, h, e.Time)
 			v.need("suspension-ignored", !leaves, f("%d v%d: %s while suspended", key, e.Version, e.Type))
-			v.need("suspended-input-waits", hasOldRules() || !strings.HasPrefix(e.Type, "INPUT_"), f("%d v%d: %s", key, e.Version, e.Type))
+			v.need("suspended-input-waits", v.hasOldRules() || !strings.HasPrefix(e.Type, "INPUT_"), f("%d v%d: %s", key, e.Version, e.Type))
 		}
 		v.queuedInputs(key, h)
 	}

@@ -22,7 +22,7 @@ var unansweredKinds = map[string]storyKind{
 		v.ends(s)
 		key, h := s.one("start").key(), v.journal(s)
 		at := slices.IndexFunc(h, func(e Event) bool { return e.Type == "TIMER_FIRED" && e.Element == "xdeadline.xunanswered" })
-		if at < 0 || hasOldRules() {
+		if at < 0 || v.hasOldRules() {
 			return
 		}
 		fired, opened := h[at], events(h[:at], "SIGNAL_WAIT_OPENED", "")
@@ -31,8 +31,13 @@ var unansweredKinds = map[string]storyKind{
 		}
 		scheduled := events(h, "TIMER_SCHEDULED", fired.Element)[0]
 		due := max(fired.Due, scheduled.Time)
-		if answered := opened[0].Time; answered > due && !v.inTouch(s.one("signal").key(), scheduled.Time, answered) {
-			due = answered
+		// The answer is excused until 5 s after the two shards were last out of touch.
+		if answered, owner := opened[0].Time, s.one("signal").key(); !v.inTouch(key, owner, scheduled.Time, answered) {
+			excused := answered
+			for excused > due && v.inTouch(key, owner, excused-5*sec, answered) {
+				excused -= 100 * ms
+			}
+			due = max(due, excused)
 		}
 		if v.live(key, due, due+5*sec, false) {
 			v.weigh("timer-late", fired.Time <= due+5*sec, fired.Time-due, v.about(s, "%d v%d was %.1f s late", key, fired.Version, secs(fired.Time-due)))
@@ -40,7 +45,10 @@ var unansweredKinds = map[string]storyKind{
 	}},
 }
 
-// inTouch says that the shard of a key had a majority, and that no link was cut.
-func (v *verdict) inTouch(key uint64, from, to int64) bool {
-	return v.live(key, from, to, false) && !v.hasCut(from, to)
+// inTouch says that the shard of b had a majority, and that no link between it and that of a was cut.
+func (v *verdict) inTouch(a, b uint64, from, to int64) bool {
+	others := slices.Concat(v.placements(b, from, to)...)
+	return v.live(b, from, to, false) && !slices.ContainsFunc(slices.Concat(v.placements(a, from, to)...), func(n int) bool {
+		return slices.ContainsFunc(others, func(other int) bool { return !v.linked(n, other, from, to) })
+	})
 }
