@@ -35,24 +35,38 @@ type churn struct {
 	deployed int
 	// messages has the name for which each version waits, by its key.
 	messages map[int64]string
+	// bridge has events for both messages, so an instance can get from one to the other through it.
+	bridge client.Definition
 }
 
 // deployVersion deploys one that takes the same records as all others, by a message that may differ in every way.
-// It accepts repeats, but no offset is reset, so there must be none.
 func (c *churn) deployVersion() {
+	hasID := c.random.IntN(2) == 0
+	message := fmt.Sprint("scan-", c.random.IntN(2))
+	made := c.deployHolding(hasID, func(scan ct.Fields) ct.Element { return ct.Hold(message, scan) })
+	c.versions = append(c.versions, made)
+	c.messages[made.Key] = message
+}
+
+func (c *churn) deployBridge() {
+	c.bridge = c.deployHolding(true, func(scan ct.Fields) ct.Element {
+		return ct.Hold("scan-0", scan).And("on-scan-1", "scan-1", ct.With(scan, ct.Fields{"activationCondition": "=false"}))
+	})
+}
+
+// deployHolding accepts repeats, but no offset is reset, so there must be none.
+func (c *churn) deployHolding(hasID bool, hold func(scan ct.Fields) ct.Element) client.Definition {
 	c.deployed++
 	result := fmt.Sprintf("={parcel: key, n: value.n, by: %d}", c.deployed)
 	scan := ct.Fields{"activationCondition": "=value.n > 0", "correlationKeyExpression": "=key", "resultExpression": result}
-	if c.random.IntN(2) == 0 {
+	if hasID {
 		scan["messageIdExpression"] = "=value.n"
 	}
-	message := fmt.Sprint("scan-", c.random.IntN(2))
 	made, err := c.tryToDeploy(true, "parcel",
 		ct.Start("", c.kafka.consuming("scans", ct.Fields{"activationCondition": "=value.n = 0", "resultExpression": result})),
-		ct.Hold(message, c.kafka.consuming("scans", scan)))
+		hold(c.kafka.consuming("scans", scan)))
 	require.NoError(c.t, err)
-	c.versions = append(c.versions, made.Definitions[0])
-	c.messages[made.Definitions[0].Key] = message
+	return made.Definitions[0]
 }
 
 func (c *churn) deleteVersion() {
@@ -64,7 +78,8 @@ func (c *churn) deleteVersion() {
 	c.versions = append(c.versions[:at], c.versions[at+1:]...)
 }
 
-// migrate moves some instances to any version with their message. No record from before a deployment is owed to its waits, so it first catches up.
+// migrate moves some instances to any version, and through the bridge if its message is another.
+// No record from before a deployment is owed to its waits, so it first catches up.
 func (c *churn) migrate() {
 	c.catchUp()
 	keys := c.nodes.endpoint(0).census()
@@ -77,6 +92,11 @@ func (c *churn) migrate() {
 		switch from := instance.Definition.Key; {
 		case c.messages[from] != c.messages[request.DefinitionKey]:
 			require.ErrorContains(c.t, c.Migrate(boundedContext(c.t), request), "twice or late")
+			across := request
+			across.DefinitionKey = c.bridge.Key
+			require.NoError(c.t, c.Migrate(boundedContext(c.t), across))
+			require.NoError(c.t, c.Migrate(boundedContext(c.t), request))
+			c.t.Logf("%d has changed its message", request.InstanceKey)
 		case from != request.DefinitionKey:
 			require.NoError(c.t, c.Migrate(boundedContext(c.t), request))
 		}
@@ -106,6 +126,7 @@ func TestEveryRecordAndEventIsAccountedForThroughChangesAndFaults(t *testing.T) 
 	k.makeTopic("scans", 4)
 	db := startDatabase(t)
 	c := &churn{modeler: nodes.modeler(t), nodes: nodes, kafka: k, messages: map[int64]string{}, random: rand.New(rand.NewPCG(*churnSeed, 0))}
+	c.deployBridge()
 	c.deployVersion()
 	c.deployVersion()
 	helpers := []*helper{

@@ -57,6 +57,7 @@ func (c *cluster) flood(callers int, span time.Duration, quota string, next func
 		})
 	}
 	group.Wait()
+	assert.Greater(c.t, tenthsAhead.Load(), int64(span/tenth), "the quota has refused too seldom")
 	return takes.Load(), refusals.Load(), time.Since(began)
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,16 +12,19 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/calltrees"
 )
 
-// queueAsVersion2 queues a request at a suspended instance without this version's checks.
-func (c *cluster) queueAsVersion2(key uint64, id string, req *api.Request) {
+// queueAsVersion2 queues requests at an instance without this version's checks. Their ids are numbered from 0.
+func (c *cluster) queueAsVersion2(key uint64, name string, requests ...*api.Request) {
 	c.now++
 	r := c.home(key)
 	r.Begin(c.now, c.now)
 	i := r.instances.Get(key)
-	in := &record.Input{Instance: key, At: c.now, Request: c.command(id, "", req), Journalled: true, Causal: r.Causal.Released().Record()}
-	_, what, variables := calltrees.DescribeInput(in)
-	r.instances.Record(i, r.Runner.NoteQueued(i.Instance, process.Cause{Time: c.now, RequestID: id}, what, variables))
-	r.callTrees.Collect(i.Instance, in)
+	for n, req := range requests {
+		id := fmt.Sprint(name, n)
+		in := &record.Input{Instance: key, At: c.now, Request: c.command(id, "", req), Journalled: true, Causal: r.Causal.Released().Record()}
+		_, what, variables := calltrees.DescribeInput(in)
+		r.instances.Record(i, r.Runner.NoteQueued(i.Instance, process.Cause{Time: c.now, RequestID: id}, what, variables))
+		r.callTrees.Collect(i.Instance, in)
+	}
 	r.Commit()
 }
 

@@ -37,6 +37,12 @@ def search(key):
 
 assert search(calm) == 96, "a signal whose deliveries all have its key is not found whole"
 found = [search(key) for key in keys.values()]
+# A refusal needs a shard that has no delivery with the signal's key. Those that have it on every shard must be found.
+shards = c.must("GET", "/api/v1/cluster")["shards"]
+for name, count in zip(names, found):
+    keyed = [int(key) for key in waiting[name] if c.events(key, "SIGNAL_RECEIVED")[0].get("key") == keys[name]]
+    is_everywhere = all(any(int(s["firstKey"]) <= key <= int(s["lastKey"]) for key in keyed) for s in shards)
+    assert count is not None or len(keyed) < 12 or not is_everywhere, f"{name} is refused, although all its deliveries have its key"
 erasures = [c.call("POST", "/v2/process-instances/deletion", {"filter": {"signalKey": key}})[0] for key in keys.values()]
 assert erasures == [200 if count is not None else 409 for count in found], (found, erasures)
 time.sleep(2)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -76,9 +77,6 @@ func TestALoadedNodeSendsNoMoreInALargeCluster(t *testing.T) {
 	large, largeMost := trafficUnderLoad(t, *manyNodes)
 	// Frames approach one for each link in each flush, and no longer grow from there.
 	require.Less(t, large.frames, 1450.0)
-	if *manyNodes <= 200 {
-		require.Less(t, large.frames, 1.2*small.frames)
-	}
 	require.Less(t, large.peers, 1.2*small.peers)
 	longerPaths := math.Log(float64(*manyNodes)) / math.Log(100)
 	require.Less(t, large.bytes, 1.1*longerPaths*small.bytes)
@@ -86,6 +84,12 @@ func TestALoadedNodeSendsNoMoreInALargeCluster(t *testing.T) {
 	require.Less(t, largeMost.bytes, 1.5*longerPaths*smallMost.bytes)
 	require.Less(t, largeMost.frames, 1.5*smallMost.frames)
 	require.Less(t, largeMost.peers, 1.5*smallMost.peers)
+	isFlat := func(t testing.TB) { require.Less(t, large.frames, 1.2*small.frames, "a node's frames have grown") }
+	if *manyNodes < 1000 {
+		isFlat(t)
+	} else {
+		knownissue.Expect(t, "throughput-not-flat", "a node's frames have grown", isFlat)
+	}
 }
 
 // startThrough sends fifty starts a second through each of some nodes, and demands that all succeed.
