@@ -88,7 +88,20 @@ On real nodes under uploads, the 37th and the 41st absence of 0.2 s had that eff
 ### What the votes cannot know
 
 - Most nodes may restart on an older copy while every node that has written since is down. They then take it for the store, which the inode number would have refused for a plain copy.
-  The later documents get 503 through them, and the returning node refuses uploads, until an operator settles on one store. This is [a limit of the fault model](bugs/2027-01-10-older-store-outlives-writer.md).
+  The later documents get 503 through them, and the returning node refuses uploads, until an operator settles on one store. That has been [mended since](#the-shards-keep-the-sentinels).
   Waiting for all nodes would prevent it, but then one dead node would stop uploads after a restart of all. The attempt in the background does wait for all, so only a request or a removal passes over a silent node.
 - Nothing removes the bytes in a store that is shut out, and nothing checks a copy that was made file by file during uploads.
 - A bucket has no mount. If an endpoint comes to lead to a copy for one running node, and that has the node's latest sentinel, the node does not notice.
+
+## The shards keep the sentinels
+
+This mends the first of those cases, [older-store-outlives-writer](bugs/2027-01-10-older-store-outlives-writer.md). A review proposed that commits carry the writer's sentinel, which left the question of who reads it. Only the chosen answer was built.
+
+| Who looks for a shard's sentinels | Verdict |
+|---|---|
+| Each voter, in its own replicas | Just after a restart of all, a replica may not have applied its log, or may lack the commit. A node would also vote for shards that it cannot vouch for. |
+| Each upload, in the answer to its reservation | Uploads to other shards still go into the copy, and each would list the store. |
+| **The node that seeks admission, by a read of every shard** | Chosen. It needs no new request, since the list of discards carries them. It waits for them beside the votes, and no longer, and not at all if an admitted node decides. |
+
+A shard that is silent then is asked again in the background. A listing of a busy folder can miss a sentinel that is being replaced, so an admitted node gives up only if two rounds miss the very same one.
+One sentinel for each shard would do if commits came in the order of their sentinels, but those of different nodes do not.

@@ -48,6 +48,12 @@ func serveDocuments(ctx context.Context, config documents.Config, backend api.Ba
 	}
 	config.Backend = backend
 	config.Cluster = func() string { return current().Catalog().ClusterName() }
+	config.Shards = func() (ids []uint64) {
+		for _, shard := range current().Catalog().Shards {
+			ids = append(ids, shard.Id)
+		}
+		return ids
+	}
 	service := documents.New(config)
 	go service.KeepCollecting(ctx, func() (shards []uint64) {
 		e := current()

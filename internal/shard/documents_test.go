@@ -268,3 +268,24 @@ func TestAnErasureJustAfterALossWaitsForItsDocument(t *testing.T) {
 	}
 	require.Nil(t, c.document(d.Id))
 }
+
+func TestAShardKeepsTheLatestSentinelsOfItsLastWriters(t *testing.T) {
+	c := newDayLongCluster(t)
+	commit := func(series, number uint64) {
+		op := api.UploadStep(&api.Document{Id: "invoice", Object: "1"}, commitDocument)
+		op.StoreDocument.Sentinel = &api.Sentinel{Series: fmt.Sprint(series), Number: number}
+		c.submit(c.command("up", "invoice", &api.Request{Op: op}))
+	}
+	for series := range uint64(20) {
+		commit(series, 5)
+	}
+	commit(19, 4)
+	r := c.owner(keys.SlotOf(testSalt, "invoice"))
+	c.commit(r, c.command("forget", "", &api.Request{Op: &api.Request_ForgetDiscard{ForgetDiscard: &api.Discard{Slot: r.Slots.First, Sentinel: &api.Sentinel{Series: "18", Number: 6}}}}))
+	var known []string
+	for _, s := range r.Read(&api.Request{Op: &api.Request_ListDiscards{}}, c.now).GetDiscards().Sentinels.Latest {
+		known = append(known, fmt.Sprint(s.Series, "-", s.Number))
+	}
+	require.Len(t, known, 16)
+	require.Equal(t, []string{"18-6", "19-5", "17-5"}, known[:3])
+}

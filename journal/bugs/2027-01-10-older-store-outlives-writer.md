@@ -1,22 +1,23 @@
-# An older copy of the store of documents is accepted while its last writers are down
+# An older copy of the store of documents was accepted while its last writers were down
 
 Date: 2027-01-10
-Status: open
+Status: mended
 
-**How it shows.** Copy the store, upload through one node of three, kill all, and start the other two on the copy. They take uploads after 2 s, and answer 503 for that document.
+**Found by** an independent check.
 
-**What is mended.** The writer used to be admitted by the others when it returned on the copy. It then replaced its sentinel without a word, and the document got 409 through every node.
-It now stays refused, and its log says why. The document gets 503 until the original's files are copied in, and then reads whole. No node removes anything from the original.
+**How it showed.** Copy the store, upload through one node of three, kill all, and start the other two on the copy. They took uploads after 2 s, and answered 503 for that document, or 409 once its writer had lost its disk. Erased bytes were back.
 
-**What remains.** If the writer is given up or loses its disk, no node knows of the upload. The document then gets a 409, which names an older copy as a possible cause, and the node logs an error.
-Bytes that were removed from the original after the copy was made stay in the copy.
+**Cause.** Only the writer's own disk named its latest sentinel. The other nodes had the same store, catalog and sentinels as after a proper move, so no vote of theirs could tell.
 
-**Why no vote on the present state can end it.** Take a second run, in which the store is moved properly and nothing is uploaded after the copy. The two running nodes have the same store, catalog and sentinels in both runs, and the third is silent in both.
-So they must refuse both or accept both, and a refusal would let one dead node stop all uploads after any restart of all.
-Only the document's row tells the runs apart, and it can be in any shard. To ask every shard, or to have each upload write to one place as in
-[the design that lost](../2027-01-10-copies-of-the-store.md#what-was-built-and-reverted), would break P9.
+**Fix.** The commit of an upload or a removal leaves the writer's sentinel in the shard, which keeps the latest of its last 16 writers. A store must have those of every shard.
+[The design](../2027-01-10-copies-of-the-store.md#the-shards-keep-the-sentinels) says when they are asked.
 
-**A design that was not built.** We first took that for a proof that no fix exists, and a review showed that it is none. The commit of an upload could carry the writer's sentinel,
-and each voter could look for the latest ones that its own replicas know. That needs no further shard and no single place. Among three nodes, one of any two has that commit in its log.
-Among more, the copy would still pass if all the nodes that have the commit were silent. Removals would need the same record.
-It changes the log's rules. It would keep new uploads out of the older copy, but no design can serve bytes that the store lacks.
+**What remains.** A shard without a quorum cannot answer, and must not stop the others' uploads (P9). If all the writes that a copy lacks were in such shards, and their writers are down too, the copy takes uploads until one of those is back.
+Each node then refuses it at its next round, which begins every 5 s. No document is called missing meanwhile, and no removal of such a shard is forgotten. Copying one store's files into the other keeps all documents.
+Writes of earlier releases have left no sentinel in a shard.
+
+**Cost.** One row of about 500 bytes at most for each shard, which a commit rewrites. After a start, a node reads that row from each shard, and lists the store's sentinels once or twice more.
+The row is in backups, so a restored or promoted cluster refuses uploads on a store that lacks writes which its rows know of, until an operator adds the files that the log names.
+
+**Tests.** `TestAnOlderCopyIsRefusedAfterItsLastWriterHasLostItsDisk` and its neighbours in `internal/gateway/documents`, and `TestAnOlderCopyOfTheDocumentsIsRefusedWhileItsWriterIsDownOrWiped` in `e2e`, which fails with `7db3989f`.
+Two older tests need the copy to be admitted, and now silence the shard for that.

@@ -21,6 +21,7 @@ import (
 //   - If a node with an admitted store answers, that decides.
 //   - Otherwise most nodes must answer, and each that has the current marker must see the new one and its own sentinel.
 //     One that has written, and now lacks the current marker, counts as silent, since its disk may only be unmounted.
+//     The store must also have the sentinels that the shards know; see shard_sentinels.go.
 //     The catalog then names the new marker, which shuts out the store of any node that has not answered, if that is another.
 //
 // So only one store is in use at a time. An admission lasts for as long as the store is the same mount, and has the marker and the sentinel.
@@ -28,7 +29,10 @@ import (
 // See journal/2027-01-10-copies-of-the-store.md.
 
 // An admission is compared by its address.
-type admission struct{ mount uint64 }
+type admission struct {
+	mount   uint64
+	unheard unheardShards
+}
 
 // These bound the pause between two attempts of SeekAdmission.
 const firstAdmissionPause, longestAdmissionPause = time.Second, time.Hour
@@ -80,8 +84,13 @@ func (s *Service) checkStore(ctx context.Context) (*admission, marker, error) {
 	return a, m, err
 }
 
+// noRemoval is the id of no shard.
+const noRemoval = 0
+
 // inOwnStore checks before a change of the store, so that a wrong one is left alone, and after it, since a disk may have been unmounted meanwhile.
-func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, change func() error) error {
+// A removal names the shard that has discarded the objects.
+func (s *Service) inOwnStore(ctx context.Context, removesFor uint64, change func() error) error {
+	forRemoval := removesFor != noRemoval
 	before, m, err := s.checkStore(ctx)
 	if forRemoval && errors.Is(err, errUnwritable) && s.checkOwner(m) == nil {
 		// A full store has no room for the admission, until this has made some. The removal is repeated after that.
@@ -89,6 +98,9 @@ func (s *Service) inOwnStore(ctx context.Context, forRemoval bool, change func()
 	}
 	if err == nil && forRemoval {
 		err = s.checkOwner(m)
+	}
+	if err == nil && forRemoval {
+		err = s.requireShards(ctx, before, removesFor)
 	}
 	if err != nil {
 		return err
@@ -121,6 +133,9 @@ func (s *Service) openInOwnStore(ctx context.Context, object string) (io.ReadClo
 	}
 	if unconfirmed := s.confirmations.do(ctx, func(ctx context.Context) error { return s.confirmCurrent(ctx, m.id) }); unconfirmed != nil {
 		return nil, unconfirmed
+	}
+	if unconfirmed := s.requireShards(ctx, before, s.Shards()...); unconfirmed != nil { // It is not wrapped either.
+		return nil, errors.New(unconfirmed.Error())
 	}
 	if after, _, _ := s.admitted(ctx); after != before {
 		return nil, errStoreChanged
@@ -165,7 +180,8 @@ func (s *Service) admit(ctx context.Context, needsAll bool) error {
 		if err := s.leaveSentinel(ctx, mount, true); err != nil {
 			return err
 		}
-		s.admission.Store(&admission{mount})
+		s.wasExposed.Store(false)
+		s.admission.Store(&admission{mount: mount})
 		return nil
 	})
 	if errors.Is(err, errWaitsForAll) && !needsAll { // It has shared an attempt of SeekAdmission.
@@ -185,7 +201,7 @@ func (s *Service) proveShared(ctx context.Context, current marker, needsAll bool
 			return err
 		}
 		if current.id != 0 {
-			if isAttested, err := s.countVotes(ctx, next.id, needsAll); isAttested || err != nil {
+			if isAttested, err := s.hearAll(ctx, next.id, needsAll); isAttested || err != nil {
 				return errors.Join(err, s.Store.Remove(ctx, markerOf(next.id)))
 			}
 		}
@@ -201,4 +217,22 @@ func (s *Service) proveShared(ctx context.Context, current marker, needsAll bool
 			return err
 		}
 	}
+}
+
+// hearAll is countVotes with the shards' evidence. It asks both at once, so that a silent shard adds nothing to the wait for a silent node.
+func (s *Service) hearAll(ctx context.Context, next uint64, needsAll bool) (isAttested bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	shards := s.Shards()
+	checked := make(chan shardCheck, 1)
+	go func() { checked <- s.checkShards(ctx, shards) }()
+	isAttested, err := s.countVotes(ctx, next, needsAll)
+	if err != nil || isAttested && !s.wasExposed.Load() {
+		return isAttested, err
+	}
+	c := <-checked
+	if err := c.refusal(); err != nil || !needsAll || len(c.answered) == len(shards) {
+		return isAttested, err
+	}
+	return false, errWaitsForAll
 }

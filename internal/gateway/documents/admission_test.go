@@ -9,13 +9,13 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // threeNodes returns a cluster whose nodes have each uploaded.
@@ -106,6 +106,7 @@ func TestNoObjectIsCalledMissingWhileTheNodeThatWroteItIsAwayOrHasAnotherStore(t
 	requireUploads(t, api.Code_OK, nodes[0])
 	d := c.document
 	c.stop(nodes[0])
+	c.silenceShard(true)
 	onCopy := c.restart(t, older, nodes[1:]...)
 	requireReads(t, api.Code_UNAVAILABLE, d, onCopy...)
 	c.nodes[nodes[0]] = true // It was only cut off.
@@ -164,6 +165,7 @@ func TestAWriterThatReturnsToAnOlderCopyWaitsForItsFiles(t *testing.T) {
 	requireUploads(t, api.Code_OK, nodes[0])
 	d := c.document
 	c.stop(nodes[0])
+	c.silenceShard(true)
 	onCopy := c.restart(t, older, nodes[1:]...)
 	requireUploads(t, api.Code_OK, onCopy...)
 	writer := c.restart(t, older, nodes[0])[0]
@@ -182,10 +184,74 @@ func TestAnOlderCopyIsRefusedAfterItsLastWriterHasLostItsDisk(t *testing.T) {
 	older := copyOf(t, dir)
 	requireUploads(t, api.Code_OK, nodes[0])
 	require.NoError(t, os.Remove(nodes[0].SentinelFile))
-	code := read(t, c.restart(t, older, nodes...)[1], c.document)
-	knownissue.Expect(t, "older-store-outlives-writer", "is called missing", func(t testing.TB) {
-		require.Equal(t, api.Code_UNAVAILABLE, code, "an acknowledged document is called missing")
-	})
+	nodes = c.restart(t, older, nodes...)
+	requireReads(t, api.Code_UNAVAILABLE, c.document, nodes...)
+	requireUploads(t, api.Code_UNAVAILABLE, nodes...)
+	requireUploads(t, api.Code_OK, c.restart(t, dir, nodes...)...)
+}
+
+func TestACopyWithErasedBytesIsRefusedWhileTheNodeThatRemovedThemIsDown(t *testing.T) {
+	c, dir, nodes := threeNodes(t)
+	older := copyOf(t, dir)
+	require.Equal(t, api.Code_OK, nodes[0].Delete(t.Context(), "", "", "invoice").Code)
+	require.Zero(t, nodes[0].Collect(t.Context(), 1))
+	c.stop(nodes[0])
+	nodes = c.restart(t, older, nodes[1:]...)
+	requireUploads(t, api.Code_UNAVAILABLE, nodes...)
+	_, _, err := nodes[0].checkStore(t.Context())
+	require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`sentinel-[\w-]+`).FindString(err.Error())), nil, 0o600))
+	requireUploads(t, api.Code_OK, nodes...)
+}
+
+func (c *cluster) silenceShard(isSilent bool) {
+	c.Lock()
+	defer c.Unlock()
+	c.isSilent = isSilent
+}
+
+func TestAShardThatWasSilentAtTheAdmissionExposesAnOlderCopyLater(t *testing.T) {
+	for name, meetsShard := range map[string]func(*cluster, *Service, *api.Document){
+		"review": func(_ *cluster, s *Service, _ *api.Document) { s.review(t.Context()) },
+		"read":   func(_ *cluster, s *Service, d *api.Document) { requireReads(t, api.Code_UNAVAILABLE, d, s) },
+		"removal": func(c *cluster, s *Service, d *api.Document) {
+			require.Equal(t, api.Code_OK, s.Delete(t.Context(), "", "", "invoice").Code)
+			require.Equal(t, 1, s.Collect(t.Context(), 1))
+		},
+	} {
+		c, dir, nodes := threeNodes(t)
+		older := copyOf(t, dir)
+		requireUploads(t, api.Code_OK, nodes[0])
+		d := c.document
+		require.NoError(t, os.Remove(nodes[0].SentinelFile))
+		c.silenceShard(true)
+		nodes = c.restart(t, older, nodes...)
+		require.ErrorIs(t, nodes[1].admit(t.Context(), true), errWaitsForAll)
+		requireUploads(t, api.Code_OK, nodes...)
+		requireReads(t, api.Code_UNAVAILABLE, d, nodes...)
+		c.silenceShard(false)
+		meetsShard(c, nodes[1], d)
+		require.Equal(t, api.Code_UNAVAILABLE, upload(t, nodes[1]), "%s: the others are still admitted, but that is not enough", name)
+	}
+}
+
+// A busyStore's first listing of all sentinels finds none, as if each had just been replaced.
+type busyStore struct {
+	Store
+	hasListed *atomic.Bool
+}
+
+func (b busyStore) List(ctx context.Context, prefix string) ([]string, error) {
+	if prefix == sentinelPrefix && !b.hasListed.Swap(true) {
+		return nil, nil
+	}
+	return b.Store.List(ctx, prefix)
+}
+
+func TestAListingThatMissesSentinelsEndsNoAdmission(t *testing.T) {
+	_, _, nodes := threeNodes(t)
+	nodes[0].Store = busyStore{nodes[0].Store, new(atomic.Bool)}
+	nodes[0].review(t.Context())
+	require.NotNil(t, nodes[0].admission.Load())
 }
 
 func TestOneNodesCopyIsNotTakenWhileTheStoreIsUnmounted(t *testing.T) {

@@ -49,6 +49,8 @@ type Config struct {
 	SpoolDir string
 	// SentinelFile is on this node too, and must outlast a restart.
 	SentinelFile string
+	// Shards returns the ids of all the cluster's shards.
+	Shards func() []uint64
 	// Peers is nil for a node that is alone.
 	Peers  Peers
 	Logger *slog.Logger
@@ -62,6 +64,8 @@ type Service struct {
 	admission                          atomic.Pointer[admission]
 	sentinels                          sentinels
 	admissions, changes, confirmations batcher
+	// wasExposed says that a shard has ended the last admission, so that no other node's word is enough for the next.
+	wasExposed atomic.Bool
 	// unauthenticated counts the links that are being looked up.
 	unauthenticated atomic.Int32
 	warnings        rate.Sometimes
@@ -126,7 +130,11 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 		d.Id = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q%q%d", d.Uploader, u.RequestID, u.Place)))
 	}
 	take := func(step api.StoreDocument_Step) *api.Response {
-		response := s.ask(ctx, &api.Request{Tenant: u.Tenant, RequestId: u.RequestID, Op: api.UploadStep(proto.CloneOf(d), step)})
+		op := api.UploadStep(proto.CloneOf(d), step)
+		if step == api.StoreDocument_COMMIT {
+			op.StoreDocument.Sentinel = s.latestSentinel()
+		}
+		response := s.ask(ctx, &api.Request{Tenant: u.Tenant, RequestId: u.RequestID, Op: op})
 		if response.Code == api.Code_UNKNOWN && step != api.StoreDocument_COMMIT {
 			return api.RefuseForNow(api.Code_UNAVAILABLE, "a shard has not answered in time")
 		}
@@ -141,7 +149,7 @@ func (s *Service) Put(ctx context.Context, u Upload) *api.Response {
 	if response.Code == api.Code_OK && !isThere {
 		writing, cancel := context.WithTimeout(ctx, storeTimeout(d.Size))
 		defer cancel()
-		if err := s.inOwnStore(writing, false, func() error { return s.Store.Put(writing, d.Object, u.File.Content) }); err != nil {
+		if err := s.inOwnStore(writing, noRemoval, func() error { return s.Store.Put(writing, d.Object, u.File.Content) }); err != nil {
 			return s.outage(err)
 		}
 		response = take(api.StoreDocument_COMMIT)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +26,9 @@ type cluster struct {
 	// hasRow says that an upload meets that document.
 	hasRow   bool
 	discards []*api.Discard
+	// sentinels are those of the only shard, which does not list them while it is silent.
+	sentinels []*api.Sentinel
+	isSilent  bool
 	// nodes says of each whether it runs.
 	nodes map[*Service]bool
 }
@@ -44,15 +48,20 @@ func (c *cluster) answer(req *api.Request) *api.Response {
 		}
 		if op.StoreDocument.Step == api.StoreDocument_COMMIT {
 			c.document = op.StoreDocument.Document
+			c.sentinels, _ = api.WithSentinel(c.sentinels, op.StoreDocument.Sentinel)
 		}
 	case *api.Request_GetDocument:
 		return &api.Response{Result: &api.Response_Document{Document: c.document}}
 	case *api.Request_DeleteDocument:
 		c.discards = []*api.Discard{{Object: c.document.Object}}
 	case *api.Request_ListDiscards:
-		return &api.Response{Result: &api.Response_Discards{Discards: &api.Discards{Discards: c.discards}}}
+		if c.isSilent {
+			return api.RefuseForNow(api.Code_UNAVAILABLE, "no leader")
+		}
+		return &api.Response{Result: &api.Response_Discards{Discards: &api.Discards{Discards: c.discards, Sentinels: &api.Sentinels{Latest: slices.Clone(c.sentinels)}}}}
 	case *api.Request_ForgetDiscard:
 		c.discards = nil
+		c.sentinels, _ = api.WithSentinel(c.sentinels, op.ForgetDiscard.Sentinel)
 	}
 	return &api.Response{Key: 1}
 }
@@ -64,7 +73,7 @@ func (c *cluster) node(t *testing.T, dir string) *Service {
 func (c *cluster) start(t *testing.T, dir, data string) *Service {
 	s := New(Config{
 		Store: InFolder(dir), MaxBytes: 100, SpoolDir: data, SentinelFile: filepath.Join(data, "sentinel"),
-		Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name },
+		Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name }, Shards: func() []uint64 { return []uint64{1} },
 		Backend: gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) { done(c.answer(req)) }),
 	})
 	s.Peers = func(ctx context.Context, marker uint64) (<-chan api.StoreCheck_Vote, int) {

@@ -15,13 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
 // The problem: if all nodes restart on an older copy of the store, they do share it.
 //
 // The rule: before a node acknowledges a change of the store, it puts an empty object with a new name there, and saves that name
-// on its own disk. A copy that was made before the change lacks this sentinel.
+// on its own disk. A copy that was made before the change lacks this sentinel. The shards learn it too; see shard_sentinels.go.
 //
 // A node's sentinels are numbered. If the store has a later one instead, it is the node's own disk that is the older copy.
 
@@ -117,8 +118,18 @@ func (s *Service) listSeries(ctx context.Context, series uint64) (objects []stri
 }
 
 func (s *Service) lostSentinel() error {
-	return fmt.Errorf("this is an older copy of the cluster's store, since it lacks this node's latest writes: %s, or copy the newer files into it. "+
-		"If only this copy is left, create an empty file %s in it", shareTheStore, s.sentinels.latest.Load())
+	return olderCopy("this node's latest writes", *s.sentinels.latest.Load())
+}
+
+func olderCopy(writes string, lacking ...sentinel) error {
+	return fmt.Errorf("this is an older copy of the cluster's store, since it lacks %s: %s, or copy the newer files into it. "+
+		"If only this copy is left, create an empty file in it for each of %v", writes, shareTheStore, lacking)
+}
+
+// latestSentinel is for the commit of a change that inOwnStore has made.
+func (s *Service) latestSentinel() *api.Sentinel {
+	latest := s.sentinels.latest.Load()
+	return &api.Sentinel{Series: fmt.Sprintf("%016x", latest.series), Number: latest.number, Nonce: latest.nonce}
 }
 
 // leaveSentinel replaces the node's sentinel. For an admission it also replaces those that a crash or a newer disk has left.

@@ -17,7 +17,7 @@ const voteTimeout = 2 * time.Second
 // silent stands for the vote of a node that has not answered.
 const silent = api.StoreCheck_ASKED
 
-var errWaitsForAll = errors.New("not all nodes have said whether they share this node's store")
+var errWaitsForAll = errors.New("not all nodes and shards have said whether this node's store is theirs")
 
 // votesOn yields one vote for each other node.
 func (s *Service) votesOn(ctx context.Context, marker uint64) iter.Seq[api.StoreCheck_Vote] {

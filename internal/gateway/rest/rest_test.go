@@ -72,7 +72,7 @@ func TestScripts(t *testing.T) {
 			if w.Code < 300 {
 				succeeded[r.Method+" "+r.Pattern] = true
 			}
-			return madeUp.ReplaceAllString(transcript(engine.Seen(), w), "$1$2…")
+			return madeUp.ReplaceAllString(transcript(engine.Seen(), w), "$1$2$3…")
 		})
 	})
 	for _, route := range routes {
@@ -81,7 +81,7 @@ func TestScripts(t *testing.T) {
 }
 
 // madeUp matches what differs from run to run: a random name, and a link with its end.
-var madeUp = regexp.MustCompile(`((?:id|object):"|"documentId":")[A-Z2-7]{26}|(document-links/)[\w-]+","expiresAt":"[^"]+`)
+var madeUp = regexp.MustCompile(`((?:id|object):"|"documentId":")[A-Z2-7]{26}|(document-links/)[\w-]+","expiresAt":"[^"]+|(sentinel:\{)[^}]+`)
 
 // sampleLink is valid for the document that the fake engine finds.
 var sampleLink = documents.Link(gatewaytest.SampleDocument(), time.UnixMilli(1<<45))
@@ -90,7 +90,7 @@ func withStore(t testing.TB, engine api.Backend) *Mux {
 	m := New(engine)
 	m.ServeDocuments(documents.New(documents.Config{
 		Store: gatewaytest.Store{}, Backend: engine, MaxBytes: 1 << 10, SpoolDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return "cluster" },
-		SentinelFile: filepath.Join(t.TempDir(), "sentinel"),
+		SentinelFile: filepath.Join(t.TempDir(), "sentinel"), Shards: func() []uint64 { return nil },
 		Peers: func(context.Context, uint64) (<-chan api.StoreCheck_Vote, int) {
 			votes := make(chan api.StoreCheck_Vote, 1)
 			votes <- api.StoreCheck_SHARED_AND_ADMITTED

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // usingDocuments are the actions whose work can involve a document's reference.
@@ -46,4 +47,13 @@ func NextStore(id uint64, random uint32) uint64 { return (id>>32+1)<<32 | uint64
 // Replaces reports whether the proposed store takes the place of the current one, which is zero if there is none.
 func (c *ChooseStore) Replaces(current uint64) bool {
 	return c.Proposed != 0 && (current == 0 || c.Proposed == NextStore(current, uint32(c.Proposed)))
+}
+
+// WithSentinel puts a sentinel in front of a list that has the latest of each series, unless it is nil or no later than one of those.
+// It may reuse the list's memory.
+func WithSentinel(latest []*Sentinel, s *Sentinel) (_ []*Sentinel, isNews bool) {
+	if s == nil || slices.ContainsFunc(latest, func(known *Sentinel) bool { return known.Series == s.Series && known.Number >= s.Number }) {
+		return latest, false
+	}
+	return slices.Insert(slices.DeleteFunc(latest, func(known *Sentinel) bool { return known.Series == s.Series }), 0, s), true
 }

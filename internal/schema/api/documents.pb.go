@@ -142,7 +142,7 @@ func (x StoreCheck_Vote) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StoreCheck_Vote.Descriptor instead.
 func (StoreCheck_Vote) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{8, 0}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Document struct {
@@ -287,9 +287,11 @@ func (x *Document) GetTenant() string {
 type StoreDocument struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document's instance for ATTACH, and otherwise zero.
-	InstanceKey   uint64             `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
-	Document      *Document          `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
-	Step          StoreDocument_Step `protobuf:"varint,3,opt,name=step,proto3,enum=millrace.v1.StoreDocument_Step" json:"step,omitempty"`
+	InstanceKey uint64             `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Document    *Document          `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	Step        StoreDocument_Step `protobuf:"varint,3,opt,name=step,proto3,enum=millrace.v1.StoreDocument_Step" json:"step,omitempty"`
+	// For COMMIT, one that was written after the bytes.
+	Sentinel      *Sentinel `protobuf:"bytes,4,opt,name=sentinel,proto3" json:"sentinel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,121 @@ func (x *StoreDocument) GetStep() StoreDocument_Step {
 	return StoreDocument_RESERVE
 }
 
+func (x *StoreDocument) GetSentinel() *Sentinel {
+	if x != nil {
+		return x.Sentinel
+	}
+	return nil
+}
+
+// A Sentinel is an empty object by which a store shows that it is no copy from before some change; see gateway/documents/sentinel.go.
+type Sentinel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn once for each data folder, and in hexadecimal as in the object's name.
+	Series string `protobuf:"bytes,1,opt,name=series,proto3" json:"series,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Tells it from one that a failed attempt has left.
+	Nonce         uint32 `protobuf:"fixed32,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sentinel) Reset() {
+	*x = Sentinel{}
+	mi := &file_millrace_v1_documents_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sentinel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sentinel) ProtoMessage() {}
+
+func (x *Sentinel) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_documents_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sentinel.ProtoReflect.Descriptor instead.
+func (*Sentinel) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sentinel) GetSeries() string {
+	if x != nil {
+		return x.Series
+	}
+	return ""
+}
+
+func (x *Sentinel) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Sentinel) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// Sentinels has the latest that a shard knows of each of its last writers. The last writer comes first.
+type Sentinels struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Latest        []*Sentinel            `protobuf:"bytes,1,rep,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sentinels) Reset() {
+	*x = Sentinels{}
+	mi := &file_millrace_v1_documents_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sentinels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sentinels) ProtoMessage() {}
+
+func (x *Sentinels) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_documents_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sentinels.ProtoReflect.Descriptor instead.
+func (*Sentinels) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Sentinels) GetLatest() []*Sentinel {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
 // GetDocument is answered by Document.
 type GetDocument struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -355,7 +472,7 @@ type GetDocument struct {
 
 func (x *GetDocument) Reset() {
 	*x = GetDocument{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[2]
+	mi := &file_millrace_v1_documents_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +484,7 @@ func (x *GetDocument) String() string {
 func (*GetDocument) ProtoMessage() {}
 
 func (x *GetDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[2]
+	mi := &file_millrace_v1_documents_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +497,7 @@ func (x *GetDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocument.ProtoReflect.Descriptor instead.
 func (*GetDocument) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{2}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetDocument) GetId() string {
@@ -401,7 +518,7 @@ type DeleteDocument struct {
 
 func (x *DeleteDocument) Reset() {
 	*x = DeleteDocument{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[3]
+	mi := &file_millrace_v1_documents_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +530,7 @@ func (x *DeleteDocument) String() string {
 func (*DeleteDocument) ProtoMessage() {}
 
 func (x *DeleteDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[3]
+	mi := &file_millrace_v1_documents_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +543,7 @@ func (x *DeleteDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDocument.ProtoReflect.Descriptor instead.
 func (*DeleteDocument) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{3}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteDocument) GetId() string {
@@ -453,7 +570,7 @@ type ListDiscards struct {
 
 func (x *ListDiscards) Reset() {
 	*x = ListDiscards{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[4]
+	mi := &file_millrace_v1_documents_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +582,7 @@ func (x *ListDiscards) String() string {
 func (*ListDiscards) ProtoMessage() {}
 
 func (x *ListDiscards) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[4]
+	mi := &file_millrace_v1_documents_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +595,7 @@ func (x *ListDiscards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDiscards.ProtoReflect.Descriptor instead.
 func (*ListDiscards) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{4}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDiscards) GetShard() uint64 {
@@ -489,15 +606,17 @@ func (x *ListDiscards) GetShard() uint64 {
 }
 
 type Discards struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Discards      []*Discard             `protobuf:"bytes,1,rep,name=discards,proto3" json:"discards,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Discards []*Discard             `protobuf:"bytes,1,rep,name=discards,proto3" json:"discards,omitempty"`
+	// A store that lacks one of these is not the one that has the shard's objects.
+	Sentinels     *Sentinels `protobuf:"bytes,2,opt,name=sentinels,proto3" json:"sentinels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Discards) Reset() {
 	*x = Discards{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[5]
+	mi := &file_millrace_v1_documents_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +628,7 @@ func (x *Discards) String() string {
 func (*Discards) ProtoMessage() {}
 
 func (x *Discards) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[5]
+	mi := &file_millrace_v1_documents_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +641,7 @@ func (x *Discards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discards.ProtoReflect.Descriptor instead.
 func (*Discards) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{5}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Discards) GetDiscards() []*Discard {
@@ -532,18 +651,27 @@ func (x *Discards) GetDiscards() []*Discard {
 	return nil
 }
 
+func (x *Discards) GetSentinels() *Sentinels {
+	if x != nil {
+		return x.Sentinels
+	}
+	return nil
+}
+
 // A Discard is an object that is to be removed from the store. As a request, it says that this has been done.
 type Discard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Slot   uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// In a request, one that was written after the removal.
+	Sentinel      *Sentinel `protobuf:"bytes,3,opt,name=sentinel,proto3" json:"sentinel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[6]
+	mi := &file_millrace_v1_documents_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +683,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[6]
+	mi := &file_millrace_v1_documents_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +696,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{6}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Discard) GetObject() string {
@@ -585,6 +713,13 @@ func (x *Discard) GetSlot() uint32 {
 	return 0
 }
 
+func (x *Discard) GetSentinel() *Sentinel {
+	if x != nil {
+		return x.Sentinel
+	}
+	return nil
+}
+
 // ChooseStore is answered with the id of the store's marker in Response.key. Only an id that follows the current one replaces it.
 type ChooseStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -596,7 +731,7 @@ type ChooseStore struct {
 
 func (x *ChooseStore) Reset() {
 	*x = ChooseStore{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[7]
+	mi := &file_millrace_v1_documents_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +743,7 @@ func (x *ChooseStore) String() string {
 func (*ChooseStore) ProtoMessage() {}
 
 func (x *ChooseStore) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[7]
+	mi := &file_millrace_v1_documents_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +756,7 @@ func (x *ChooseStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseStore.ProtoReflect.Descriptor instead.
 func (*ChooseStore) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{7}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChooseStore) GetProposed() uint64 {
@@ -644,7 +779,7 @@ type StoreCheck struct {
 
 func (x *StoreCheck) Reset() {
 	*x = StoreCheck{}
-	mi := &file_millrace_v1_documents_proto_msgTypes[8]
+	mi := &file_millrace_v1_documents_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +791,7 @@ func (x *StoreCheck) String() string {
 func (*StoreCheck) ProtoMessage() {}
 
 func (x *StoreCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_documents_proto_msgTypes[8]
+	mi := &file_millrace_v1_documents_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +804,7 @@ func (x *StoreCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCheck.ProtoReflect.Descriptor instead.
 func (*StoreCheck) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{8}
+	return file_millrace_v1_documents_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreCheck) GetPoll() uint64 {
@@ -713,29 +848,38 @@ const file_millrace_v1_documents_proto_rawDesc = "" +
 	"\x06object\x18\n" +
 	" \x01(\tR\x06object\x12\x1a\n" +
 	"\buploader\x18\v \x01(\tR\buploader\x12\x16\n" +
-	"\x06tenant\x18\f \x01(\tR\x06tenant\"\xc7\x01\n" +
+	"\x06tenant\x18\f \x01(\tR\x06tenant\"\xfa\x01\n" +
 	"\rStoreDocument\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x121\n" +
 	"\bdocument\x18\x02 \x01(\v2\x15.millrace.v1.DocumentR\bdocument\x123\n" +
-	"\x04step\x18\x03 \x01(\x0e2\x1f.millrace.v1.StoreDocument.StepR\x04step\"+\n" +
+	"\x04step\x18\x03 \x01(\x0e2\x1f.millrace.v1.StoreDocument.StepR\x04step\x121\n" +
+	"\bsentinel\x18\x04 \x01(\v2\x15.millrace.v1.SentinelR\bsentinel\"+\n" +
 	"\x04Step\x12\v\n" +
 	"\aRESERVE\x10\x00\x12\n" +
 	"\n" +
 	"\x06ATTACH\x10\x01\x12\n" +
 	"\n" +
-	"\x06COMMIT\x10\x02\"\x1d\n" +
+	"\x06COMMIT\x10\x02\"P\n" +
+	"\bSentinel\x12\x16\n" +
+	"\x06series\x18\x01 \x01(\tR\x06series\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\aR\x05nonce\":\n" +
+	"\tSentinels\x12-\n" +
+	"\x06latest\x18\x01 \x03(\v2\x15.millrace.v1.SentinelR\x06latest\"\x1d\n" +
 	"\vGetDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\";\n" +
 	"\x0eDeleteDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bonly_own\x18\x02 \x01(\bR\aonlyOwn\"$\n" +
 	"\fListDiscards\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x04R\x05shard\"<\n" +
+	"\x05shard\x18\x01 \x01(\x04R\x05shard\"r\n" +
 	"\bDiscards\x120\n" +
-	"\bdiscards\x18\x01 \x03(\v2\x14.millrace.v1.DiscardR\bdiscards\"5\n" +
+	"\bdiscards\x18\x01 \x03(\v2\x14.millrace.v1.DiscardR\bdiscards\x124\n" +
+	"\tsentinels\x18\x02 \x01(\v2\x16.millrace.v1.SentinelsR\tsentinels\"h\n" +
 	"\aDiscard\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\")\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x121\n" +
+	"\bsentinel\x18\x03 \x01(\v2\x15.millrace.v1.SentinelR\bsentinel\")\n" +
 	"\vChooseStore\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x06R\bproposed\"\xf0\x01\n" +
 	"\n" +
@@ -767,30 +911,36 @@ func file_millrace_v1_documents_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_documents_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_v1_documents_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_millrace_v1_documents_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_millrace_v1_documents_proto_goTypes = []any{
 	(StoreDocument_Step)(0), // 0: millrace.v1.StoreDocument.Step
 	(StoreCheck_Vote)(0),    // 1: millrace.v1.StoreCheck.Vote
 	(*Document)(nil),        // 2: millrace.v1.Document
 	(*StoreDocument)(nil),   // 3: millrace.v1.StoreDocument
-	(*GetDocument)(nil),     // 4: millrace.v1.GetDocument
-	(*DeleteDocument)(nil),  // 5: millrace.v1.DeleteDocument
-	(*ListDiscards)(nil),    // 6: millrace.v1.ListDiscards
-	(*Discards)(nil),        // 7: millrace.v1.Discards
-	(*Discard)(nil),         // 8: millrace.v1.Discard
-	(*ChooseStore)(nil),     // 9: millrace.v1.ChooseStore
-	(*StoreCheck)(nil),      // 10: millrace.v1.StoreCheck
+	(*Sentinel)(nil),        // 4: millrace.v1.Sentinel
+	(*Sentinels)(nil),       // 5: millrace.v1.Sentinels
+	(*GetDocument)(nil),     // 6: millrace.v1.GetDocument
+	(*DeleteDocument)(nil),  // 7: millrace.v1.DeleteDocument
+	(*ListDiscards)(nil),    // 8: millrace.v1.ListDiscards
+	(*Discards)(nil),        // 9: millrace.v1.Discards
+	(*Discard)(nil),         // 10: millrace.v1.Discard
+	(*ChooseStore)(nil),     // 11: millrace.v1.ChooseStore
+	(*StoreCheck)(nil),      // 12: millrace.v1.StoreCheck
 }
 var file_millrace_v1_documents_proto_depIdxs = []int32{
-	2, // 0: millrace.v1.StoreDocument.document:type_name -> millrace.v1.Document
-	0, // 1: millrace.v1.StoreDocument.step:type_name -> millrace.v1.StoreDocument.Step
-	8, // 2: millrace.v1.Discards.discards:type_name -> millrace.v1.Discard
-	1, // 3: millrace.v1.StoreCheck.vote:type_name -> millrace.v1.StoreCheck.Vote
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: millrace.v1.StoreDocument.document:type_name -> millrace.v1.Document
+	0,  // 1: millrace.v1.StoreDocument.step:type_name -> millrace.v1.StoreDocument.Step
+	4,  // 2: millrace.v1.StoreDocument.sentinel:type_name -> millrace.v1.Sentinel
+	4,  // 3: millrace.v1.Sentinels.latest:type_name -> millrace.v1.Sentinel
+	10, // 4: millrace.v1.Discards.discards:type_name -> millrace.v1.Discard
+	5,  // 5: millrace.v1.Discards.sentinels:type_name -> millrace.v1.Sentinels
+	4,  // 6: millrace.v1.Discard.sentinel:type_name -> millrace.v1.Sentinel
+	1,  // 7: millrace.v1.StoreCheck.vote:type_name -> millrace.v1.StoreCheck.Vote
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_documents_proto_init() }
@@ -804,7 +954,7 @@ func file_millrace_v1_documents_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_documents_proto_rawDesc), len(file_millrace_v1_documents_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

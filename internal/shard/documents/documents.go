@@ -14,7 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/state"
 )
 
-// Table owns rows.TableDocument and rows.TableDiscard.
+// Table owns rows.TableDocument, rows.TableDiscard and rows.TableSentinels.
 //
 // The problem: a document's bytes are an object in a store that has no transactions with the log, and the node that
 // writes them may die at any time. No acknowledged document may lack its object, and no object may be forgotten.
@@ -30,6 +30,8 @@ import (
 //     DocumentErasure.
 //  3. COMMIT makes the object the document's, or else discards it. A deletion, the expiry and an erasure discard it too.
 //  4. The leader's node removes the discarded objects from the store, and then has the shard forget them.
+//
+// A COMMIT and a forgetting also leave the writer's sentinel, so that an older copy of the store can be told without that node.
 type Table struct {
 	*state.State
 	Instances *instances.Table
@@ -51,6 +53,8 @@ const (
 	reserved, revoked = 1, 2
 
 	discardsPerPage = 256
+	// writersKept bounds the sentinels. The one that was written last exposes any older copy, but commits can overtake each other.
+	writersKept = 16
 )
 
 func (t *Table) keyOf(id string) rows.Key {
@@ -113,6 +117,7 @@ func (t *Table) Store(cmd *record.Command, op *api.StoreDocument) state.Result {
 	case api.StoreDocument_ATTACH:
 		return t.attach(key, d)
 	default:
+		t.noteSentinel(op.Sentinel)
 		return t.commit(cmd, key, d)
 	}
 }
@@ -248,9 +253,9 @@ func (t *Table) Review(row rows.Key) {
 	}
 }
 
-// Discards returns some of the objects that are to be removed from the store.
+// Discards returns some of the objects that are to be removed from the store, and the sentinels by which to know that store.
 func (t *Table) Discards() *api.Discards {
-	page := new(api.Discards)
+	page := &api.Discards{Sentinels: t.sentinels()}
 	for _, key := range t.Rows.FirstKeys(discardKey(t.Slots.First, ""), discardKey(t.Slots.Last, "").End(), discardsPerPage) {
 		page.Discards = append(page.Discards, &api.Discard{Slot: rows.LeadingSlot(key), Object: string(key[len(discardKey(0, "")):])})
 	}
@@ -258,4 +263,18 @@ func (t *Table) Discards() *api.Discards {
 }
 
 // Forget is told that a discarded object has been removed.
-func (t *Table) Forget(d *api.Discard) { t.Rows.Delete(discardKey(d.Slot, d.Object)) }
+func (t *Table) Forget(d *api.Discard) {
+	t.Rows.Delete(discardKey(d.Slot, d.Object))
+	t.noteSentinel(d.Sentinel)
+}
+
+// sentinels returns nil if the shard knows of none.
+func (t *Table) sentinels() *api.Sentinels {
+	return rows.Load[api.Sentinels](t.Rows, rows.In(rows.TableSentinels))
+}
+
+func (t *Table) noteSentinel(s *api.Sentinel) {
+	if latest, isNews := api.WithSentinel(t.sentinels().GetLatest(), s); isNews {
+		t.Rows.Put(rows.In(rows.TableSentinels), t.Encode(&api.Sentinels{Latest: latest[:min(len(latest), writersKept)]}))
+	}
+}
