@@ -62,6 +62,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 			defer flush()
 			c.Logger = logger
 			bookkeeping.LogTo(logger)
+			c.WarnOfSharedSnapshots()
 			return node.Run(cmd.Context(), c)
 		},
 	}
