@@ -89,7 +89,7 @@ The price is that a blackout which empties that folder, and after which a machin
 **Neither flag applies in a group with an arbiter.** They had exempted a replica from [rule 5](../2027-01-10-arbiter.md#the-protocol), so B's former machine was a witness at once, and vouched for X's. The exemption is deleted.
 The model never had it, which is why it found nothing. Any three sound parties go on without the flags, but `--trust-disks` no longer ends a wait of such a group.
 
-**Two replicas that move at once remain [two older copies](2027-01-02-two-older-copies.md),** as they were in `a46fcb10`, whose list did not say so. The guarantees have always asked an operator to wait for `/readyz` in between.
+**Two replicas that move at once remained [two older copies](2027-01-02-two-older-copies.md)** until [a later fix](2027-01-10-two-moves-onto-copies.md), as they were in `a46fcb10`, whose list did not say so. The guarantees have always asked an operator to wait for `/readyz` in between.
 The proof needs one more premise there, which is that sound replicas come back by themselves with an empty `--state-dir`. They must, because the manual's `docker run` keeps only `/data`, so every new container starts that way.
 On real nodes `a46fcb10` came back within 1.3 s from two such containers, and from four. The arbiter's rule, applied to replicas, would make both wait for `millrace recover`.
 To compare inode numbers as well would spare those containers. But it would stop a whole cluster that is copied to new machines, which is the first half of this very history, and it would miss a cloned volume.

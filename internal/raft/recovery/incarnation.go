@@ -17,6 +17,10 @@ package recovery
 // Each answer also has what its sender knows of the third replica, which a wiped replica so learns again.
 // It may have confirmed a claim just before it was wiped, and may ask before the other peer has the claim. So step 2 has
 // two rounds. The peers store a provisional incarnation, and only when both have it are they asked to store the final one.
+//
+// Two replicas that move at once could store each other's claims on their copies, and their former disks would later go on
+// together, knowing of nothing. So until a replica has run on its new machine, it relies on no peer of which the same holds.
+// The first to run has then left its claim on a disk that stays. Towards a peer that has stayed, a move counts as a reboot.
 
 // An Incarnation names the time in which a replica ran under one high-water mark. Its upper half grows with each
 // claim and is odd in a provisional one, and its lower half is the mark's id. So a later incarnation is greater.

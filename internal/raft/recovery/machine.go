@@ -117,6 +117,7 @@ type peer struct {
 	// These come from its latest answer to a Recover probe.
 	answered bool
 	disk     Disk
+	moved    bool
 	last     Position
 	witness  bool
 	// knows is the latest incarnation of this replica that the peer has stored.
@@ -155,6 +156,7 @@ func New(config Config) Machine {
 		m.durable.Fenced = 0 // The group may have had other members.
 	}
 	m.proven = config.Trusted && (m.durable.Disk == Founding || m.durable.Disk == Founded)
+	m.durable.Moved = m.durable.Moved && !m.proven
 	if m.proven && m.durable.Own != 0 {
 		m.phase = Verified
 	}
@@ -252,7 +254,7 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, absent Absent) Repo
 	current := m.Admits(from, probe.Own)
 	at := m.indexOf(from)
 	report := Report{
-		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk,
+		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk, Moved: m.durable.Moved,
 		Witness: m.isWitness(), Floor: later(m.Floor(), m.formerFloor),
 		Own: m.durable.Own, Yours: m.durable.Peers[at], Third: m.durable.Peers[1-at], Arbiter: m.durable.Arbiter,
 	}
@@ -316,6 +318,7 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 func (m *Machine) record(p *peer, report Report, log Log) {
 	p.answered = true
 	p.disk = report.Disk
+	p.moved = report.Moved
 	p.last = report.Log.Last
 	p.witness = report.Witness
 	p.knows = report.Yours
@@ -333,8 +336,9 @@ func (m *Machine) record(p *peer, report Report, log Log) {
 	m.recordFence(p, report)
 
 	testimony, valid := m.testimonyIn(p, report)
-	if !valid && report.Disk != Founded && m.durable.Arbiter != 0 && !m.MayRun() && !m.proven {
-		// The disk that testified must store the claim too. Otherwise it may return, and go on with this replica's former one and the arbiter.
+	mayHaveLeft := m.durable.Moved || m.durable.Disk == Lost || m.durable.Arbiter != 0
+	if !valid && (report.Disk != Founded || report.Moved) && mayHaveLeft && !m.MayRun() && !m.proven {
+		// The disk that testified must store the claim too. Otherwise it may return, and go on with this replica's former one.
 		p.testified = false
 		p.testimony = Position{}
 	}
@@ -365,7 +369,7 @@ func (m *Machine) discredits(last Position, log Log) bool {
 
 // testimonyIn returns what an answer proves about the entries that the peer and this replica both acknowledged.
 func (m *Machine) testimonyIn(p *peer, report Report) (testimony Position, valid bool) {
-	noLossKnown := m.durable.Disk != Lost && report.Disk == Founded
+	noLossKnown := m.durable.Disk != Lost && report.Disk == Founded && !(m.durable.Moved && report.Moved)
 	// An operator's order does not cover what a peer has lost since.
 	accepted := m.lossAccepted && !report.Log.Last.Before(p.testimony)
 	switch {
@@ -443,6 +447,7 @@ func (m *Machine) conclude(log Log) {
 	if term := max(m.highestTerm, log.Term); term > 0 && !m.proven {
 		m.newTerm = term + 1
 	}
+	m.durable.Moved = false
 	m.hadFloor = false
 	m.formerFloor = Position{}
 	m.settleFence()

@@ -18,6 +18,8 @@ const (
 	TooManyLost
 	// NoWitness says that one disk has lost something, and that another cannot be told from an older copy.
 	NoWitness
+	// TooManyMoved says that this replica and some peers have all come to other machines at once.
+	TooManyMoved
 	// EntriesMissing says that no replica now has entries that one was known to have.
 	EntriesMissing
 	// AwaitsRelease says that a peer has returned, and the holder of the fence against it does not answer.
@@ -33,6 +35,7 @@ type Wait struct {
 // Wait explains the replica's state to an operator. It speaks of a group that has no leader.
 func (m *Machine) Wait() Wait {
 	lost := m.peersWhere(func(p peer) bool { return !p.excused && !p.testified && p.disk == Lost })
+	moved := m.peersWhere(func(p peer) bool { return !p.excused && !p.testified && p.moved })
 	silent := m.peersWhere(func(p peer) bool { return !p.excused && !p.answered })
 	switch {
 	case m.phase == Polling && m.durable.Disk == Blank && m.awaitsProof && len(silent) == 0:
@@ -50,6 +53,8 @@ func (m *Machine) Wait() Wait {
 		return Wait{AwaitsAnswers, m.uninformedPeers()}
 	case m.phase == Blocked && m.durable.Disk == Lost && (len(lost) > 0 || m.peerCount == 0):
 		return Wait{TooManyLost, lost}
+	case m.phase == Blocked && m.durable.Moved && m.durable.Disk == Founded && len(moved) > 0:
+		return Wait{TooManyMoved, moved}
 	case m.phase == Blocked:
 		return Wait{NoWitness, m.peersWithoutTestimony()}
 	case m.phase == CatchingUp && m.awaitsExcusedPeer():

@@ -60,6 +60,8 @@ func (d Disk) String() string {
 // Durable is the part of a Machine that is stored in the Raft log, beside the term and the vote.
 type Durable struct {
 	Disk Disk
+	// Moved says that the disk may be a copy on another machine, on which the replica has yet to run; see incarnation.go.
+	Moved bool
 	// Fenced is the peer with which this replica has promised not to form a quorum, or zero.
 	Fenced uint64
 	// Own is the replica's incarnation. It is zero until the replica has seen its group founded.
@@ -70,18 +72,22 @@ type Durable struct {
 	Arbiter Incarnation
 }
 
-// The first word has the disk's state in its lowest byte, then a node's id in three bytes, and then the arbiter's incarnation.
-const fencedShift, arbiterShift = 8, 32
+// The first word has the disk's state and movedBit in its lowest byte, then a node's id in three bytes, and then the arbiter's incarnation.
+const movedBit, fencedShift, arbiterShift = 1 << 7, 8, 32
 
 // Encode packs the state into words. Those of a blank disk are zero.
 func (d Durable) Encode() [4]uint64 {
 	first := uint64(d.Arbiter)<<arbiterShift | d.Fenced<<fencedShift | uint64(d.Disk)
+	if d.Moved {
+		first |= movedBit
+	}
 	return [...]uint64{first, uint64(d.Own), uint64(d.Peers[0]), uint64(d.Peers[1])}
 }
 
 // Decode reverses Encode.
 func Decode(words [4]uint64) Durable {
-	d := Durable{Disk: Disk(words[0]), Fenced: uint64(uint32(words[0]) >> fencedShift), Arbiter: Incarnation(words[0] >> arbiterShift), Own: Incarnation(words[1])}
+	d := Durable{Disk: Disk(words[0] &^ movedBit), Fenced: uint64(uint32(words[0]) >> fencedShift), Arbiter: Incarnation(words[0] >> arbiterShift), Own: Incarnation(words[1])}
+	d.Moved = words[0]&movedBit != 0
 	d.Peers = [...]Incarnation{Incarnation(words[2]), Incarnation(words[3])}
 	if d.Disk > Lost {
 		panic(fmt.Sprintf("recovery: the stored state %#x names no known state of a disk", words))
@@ -96,6 +102,12 @@ func (d Durable) RolledBack() Durable {
 		return Durable{}
 	}
 	d.Disk = Lost
+	return d
+}
+
+// OnAnotherMachine returns the state for a disk that has come from another machine.
+func (d Durable) OnAnotherMachine() Durable {
+	d.Moved = d.Disk >= Founded
 	return d
 }
 
@@ -152,6 +164,8 @@ type Report struct {
 
 	Log  Log
 	Disk Disk
+	// Moved is that of the sender's Durable.
+	Moved bool
 	// Witness says that the sender knows how much it has ever acknowledged. That is no more than
 	// its log holds, or than Floor.
 	Witness bool

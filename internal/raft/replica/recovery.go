@@ -25,6 +25,11 @@ const (
 	inTouchFor = time.Second
 )
 
+// RecordMove tells the replicas of a log that has come from another machine. It must be called before any host uses the log.
+func RecordMove(log *wal.Log) {
+	log.RecordMove(func(state wal.Recovery) wal.Recovery { return recovery.Decode(state).OnAnotherMachine().Encode() })
+}
+
 func (r *Replica) newRecovery() recovery.Machine {
 	h := r.host
 	durable := recovery.Decode(r.log.Recovery())
@@ -335,7 +340,7 @@ func encodeReport(report recovery.Report) *wire.Probe {
 		Term: report.Log.Term, LastTerm: report.Log.Last.Term, LastIndex: report.Log.Last.Index,
 		CommittedTerm: report.Log.Committed.Term, CommittedIndex: report.Log.Committed.Index, CommonIndex: report.Log.Common,
 		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Attests: report.Attests,
-		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives,
+		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives, Moved: report.Moved,
 		Incarnation: uint64(report.Own), YourIncarnation: uint64(report.Yours), ThirdIncarnation: uint64(report.Third),
 		ArbiterIncarnation: uint64(report.Arbiter),
 	}
@@ -351,7 +356,7 @@ func decodeReport(p *wire.Probe) recovery.Report {
 			Common:    p.CommonIndex,
 		},
 		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Attests: p.Attests,
-		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives,
+		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives, Moved: p.Moved,
 		Own: recovery.Incarnation(p.Incarnation), Yours: recovery.Incarnation(p.YourIncarnation), Third: recovery.Incarnation(p.ThirdIncarnation),
 		Arbiter: recovery.Incarnation(p.ArbiterIncarnation),
 	}
@@ -389,7 +394,7 @@ func (r *Replica) wait() Wait {
 	w := Wait{Nodes: state.Peers, Lost: r.recovery.Durable().Disk == recovery.Lost, Last: r.last(), Needed: store.Position(r.recovery.Floor())}
 	signs := r.signsOfGrowth()
 	holders := r.recovery.AbsentHolders(r.recoveryLog(), r.host.Mesh.Suspect)
-	w.AtHand = state.Cause == recovery.NoWitness
+	w.AtHand = state.Cause == recovery.NoWitness || state.Cause == recovery.TooManyMoved
 	w.Answered = w.AtHand || state.Cause == recovery.TooManyLost || state.Cause == recovery.EntriesMissing
 	switch {
 	case r.stranded():
@@ -419,6 +424,8 @@ func (r *Replica) wait() Wait {
 		w.Reason = fmt.Sprintf("has lost its data, and nodes %v have rebooted and cannot prove that their disks hold what it acknowledged; it waits for its disk or for millrace recover", w.Nodes)
 	case state.Cause == recovery.NoWitness && len(w.Nodes) > 0:
 		w.Reason = fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and nodes %v cannot vouch for it; it waits for their disks or for millrace recover", w.Nodes)
+	case state.Cause == recovery.TooManyMoved:
+		w.Reason = fmt.Sprintf("has come without its --state-dir, and so have nodes %v, so these may be copies whose originals could run again; it waits for all but one of them to return to their machines, or for millrace recover", w.Nodes)
 	case state.Cause == recovery.EntriesMissing:
 		w.Reason = fmt.Sprintf("knows of log entries up to %d that no replica has now, so writes that were acknowledged may be gone; it waits for the disks of nodes %v or for millrace recover", w.Needed.Index, w.Nodes)
 	case state.Cause == recovery.AwaitsProof:

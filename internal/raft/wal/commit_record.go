@@ -66,6 +66,7 @@ func (l *Log) WriteCommitRecords(batches []*Batch) error {
 	if err := l.commitRecord.write(commitRecordAt(last.segment, last.end)); err != nil {
 		return l.cannotWrite(err)
 	}
+	l.nameMachine()
 	for _, b := range batches {
 		l.external.recordBatch(b)
 		l.external.recordAttestations(b)

@@ -23,7 +23,7 @@ import (
 // that is stale, torn or missing does no more harm than having none. A replica that abstains leaves its commit record alone, so a true disk
 // that is put back is an older copy only for the groups that have gone on without it.
 //
-// A log that comes without its records may be a copy on another machine. That counts only against the groups of Options.NeedsExternalRecord.
+// A log that comes without its records may be a copy on another machine; see machine_id.go. The groups of Options.NeedsExternalRecord then count as rolled back.
 
 // The file is an array of records. None crosses a sector, and each keeps its place, so a torn write leaves
 // each either old or new. A free place has a chain value of zero.

@@ -77,7 +77,9 @@ type Log struct {
 	damaged    bool
 	intact     bool
 	rolledBack bool
-	lanes      []*Lane
+	// moved says that the log was last used on another machine; see machine_id.go.
+	moved bool
+	lanes []*Lane
 
 	// published is the writer's extent, as the others see it.
 	published atomic.Pointer[extent]
@@ -111,6 +113,7 @@ type Log struct {
 	// These belong to WriteCommitRecords.
 	commitRecord commitRecordFile
 	external     externalFile
+	machine      machineID
 }
 
 // Damaged reports whether Open set a damaged log aside and started blank.
@@ -187,7 +190,7 @@ func (l *Log) Take() *Batch {
 	}
 	b.segment, b.opensSegment = l.segmentFor(b.bytes)
 	// A segment's first batch has every group, so that replay can begin there.
-	if b.opensSegment || l.isFresh && l.rolledBack {
+	if b.opensSegment || l.isFresh && (l.rolledBack || l.moved) {
 		b.restate(l.groups)
 	}
 	b.dropped = l.dropGivenUp()

@@ -52,6 +52,7 @@ func open(o Options) (*Log, error) {
 		err = l.checkCommitRecord()
 	}
 	if err == nil {
+		l.checkMachine()
 		err = l.checkExternalRecords()
 	}
 	if err != nil {

@@ -1775,6 +1775,7 @@ type Probe struct {
 	FloorTerm      uint64 `protobuf:"varint,16,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex     uint64 `protobuf:"varint,17,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	Waives         bool   `protobuf:"varint,18,opt,name=waives,proto3" json:"waives,omitempty"`
+	Moved          bool   `protobuf:"varint,60,opt,name=moved,proto3" json:"moved,omitempty"`
 	// These are values of recovery.Incarnation. A question has only the first, which is its sender's.
 	Incarnation        uint64 `protobuf:"varint,19,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	YourIncarnation    uint64 `protobuf:"varint,20,opt,name=your_incarnation,json=yourIncarnation,proto3" json:"your_incarnation,omitempty"`
@@ -1946,6 +1947,13 @@ func (x *Probe) GetFloorIndex() uint64 {
 func (x *Probe) GetWaives() bool {
 	if x != nil {
 		return x.Waives
+	}
+	return false
+}
+
+func (x *Probe) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -3809,7 +3817,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Gather\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\x04R\x06shards\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf9\x06\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x8f\a\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -3834,7 +3842,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"floor_term\x18\x10 \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18\x11 \x01(\x04R\n" +
 	"floorIndex\x12\x16\n" +
-	"\x06waives\x18\x12 \x01(\bR\x06waives\x12 \n" +
+	"\x06waives\x18\x12 \x01(\bR\x06waives\x12\x14\n" +
+	"\x05moved\x18< \x01(\bR\x05moved\x12 \n" +
 	"\vincarnation\x18\x13 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10your_incarnation\x18\x14 \x01(\x04R\x0fyourIncarnation\x12+\n" +
 	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\x12/\n" +

@@ -1346,6 +1346,18 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Moved {
+		i--
+		if m.Moved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ArbiterIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArbiterIncarnation))
 		i--
@@ -3478,6 +3490,9 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.ArbiterIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArbiterIncarnation))
+	}
+	if m.Moved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7925,6 +7940,26 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Moved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Moved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -175,7 +175,7 @@ func TestTheFormerMachinesOfAReplicaAndItsArbiterLoseNothing(t *testing.T) {
 	require.Zero(t, denials(true, true), "the arbiter was not ready before two replicas knew of its move")
 }
 
-// Two nodes move onto copies of their data folders at once, and commit with A. They return to their former machines while A is down.
+// Two nodes without a --state-dir move onto copies of their data folders at once, and commit with A. They return to their former machines while A is down.
 // No node that then runs has a trace of the move, whether or not the shard has an arbiter.
 func TestTwoMovesOntoCopiesAtOnceAreTwoOlderCopies(t *testing.T) {
 	t.Parallel()
