@@ -97,7 +97,9 @@ func TestAnOlderCopyOfTheDocumentsIsRefusedWhileItsWriterIsDownOrWiped(t *testin
 	require.Equal(t, "due: 12", c.endpoint(1).must(get("/v2/documents/%s", id)).body)
 }
 
-func uploadOfScan() request { return upload("/v2/documents", "file", file{"scan.txt", []byte("due: 12")}) }
+func uploadOfScan() request {
+	return upload("/v2/documents", "file", file{"scan.txt", []byte("due: 12")})
+}
 
 func (c *cluster) mustRefuseUploads(nodes ...*localcluster.Node) {
 	for _, n := range nodes {

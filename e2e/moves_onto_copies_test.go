@@ -38,7 +38,9 @@ func TestTwoNodesThatMoveOntoCopiesAtOnceWaitUntilOneIsBack(t *testing.T) {
 	for _, n := range c.Nodes[1:] {
 		require.NoError(t, n.Start())
 	}
-	await(t, "the copies wait", func() bool { return strings.Contains(c.endpoint(1).try(get("/api/v1/cluster")).body, "has come without its --state-dir") })
+	await(t, "the copies wait", func() bool {
+		return strings.Contains(c.endpoint(1).try(get("/api/v1/cluster")).body, "has come without its --state-dir")
+	})
 
 	moveBack()
 	c.revive(c.Nodes[2])
