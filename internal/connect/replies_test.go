@@ -41,6 +41,31 @@ func TestAReplyIsStoredAsItWasSentOrFailsTheJob(t *testing.T) {
 	}
 }
 
+func TestABodyThatIsBlankOrIsNotReadFailsNoJob(t *testing.T) {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprint(w, map[string]string{"/blank": "\r\n", "/ok": "OK"}[r.URL.Path])
+	}))
+	defer s.Close()
+	r := newRig(t, s.Listener.Addr().String())
+	for _, c := range []struct{ path, field, value, stored string }{
+		{"/blank", "resultExpression", "={got: response.body}", "null"},
+		{"/ok", "resultExpression", "={got: response.status}", "200"},
+		{"/ok", "resultExpression", "={got: status}", "200"},
+		{"/ok", "resultExpression", "={got: [response.status, response.body.id]}", ""},
+		{"/ok", "resultExpression", "={got: response}", ""},
+		{"/ok", "resultVariable", "got", ""},
+	} {
+		result, incident := r.call(ct.Fields{"url": s.URL + c.path}, ct.Fields{c.field: c.value}, nil)
+		if c.stored == "" {
+			require.Contains(t, incident, "is said to be JSON", c.value)
+		} else {
+			require.Empty(t, incident, c.value)
+			require.JSONEq(t, `{"got":`+c.stored+`}`, result, c.value)
+		}
+	}
+}
+
 func TestATokenFromAVariableIsMaskedOnlyInMessages(t *testing.T) {
 	s := newService(t)
 	r := newRig(t, s.host())

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,10 +113,18 @@ func (w *web) exchange(ctx context.Context, c *call, in *httpInputs) ([]byte, er
 		return nil, fmt.Errorf("the reply of %s has more than %d bytes: ask for less, or raise --max-body", req.URL.Host, w.maxBody)
 	case !utf8.Valid(body) && c.Result != connector.Result{}:
 		return nil, fmt.Errorf("the reply of %s is not UTF-8, so no variable can hold it: ask for JSON or text, or map no result", req.URL.Host)
-	case isBroken && c.Result != connector.Result{}:
+	case isBroken && mayKeepBody(c.Result):
 		return nil, fmt.Errorf("the reply of %s is said to be JSON, but is not valid or nests more than 100 levels deep: correct the service, or map no result", req.URL.Host)
 	}
 	return responseOf(resp, content, in), nil
+}
+
+var besideBody, nameOfBody = regexp.MustCompile(`\bresponse\.(status|reason|headers)\b`), regexp.MustCompile(`\b(response|body)\b`)
+
+// mayKeepBody reports false if a result is surely made without the reply's body. A call that has succeeded is then not made
+// again for the sake of that.
+func mayKeepBody(result connector.Result) bool {
+	return result.Variable != "" || result.Expression != nil && nameOfBody.MatchString(besideBody.ReplaceAllString(result.Expression.String(), ""))
 }
 
 // contentOf returns a reply's body as JSON, or nil if it has none. isBroken says that the body is not the JSON that its type names.
@@ -125,6 +134,9 @@ func contentOf(resp *http.Response, body []byte) (content json.RawMessage, isBro
 	}
 	mediaType, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type"))
 	calledJSON := mediaType == "application/json" || strings.HasSuffix(mediaType, "+json")
+	if calledJSON && len(bytes.TrimSpace(body)) == 0 {
+		return nil, false
+	}
 	content, isJSON := inbound.JSONOrText(bytes.ToValidUTF8(body, []byte("\uFFFD")), calledJSON)
 	return content, calledJSON && !isJSON
 }
