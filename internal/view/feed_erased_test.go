@@ -97,6 +97,22 @@ func TestAShorterRetentionKeepsEarlierErasuresInTheFeed(t *testing.T) {
 	require.Nil(t, f.shard.Tombstone(key))
 }
 
+func TestALongerRetentionKeepsEarlierErasuresInTheFeed(t *testing.T) {
+	f := newFixture(t)
+	key := f.start(order, "", "")
+	f.cancel(key)
+	reader := &api.ReadFeed{Cursor: beginning()}
+	last := len(f.lines(reader))
+	f.erase(key)
+	f.pass(20_000)
+	f.start(order, "", "")
+	f.commit(&record.Command{Settings: &record.Settings{DedupWindow: 1000, Retention: 10 * retention}})
+	for range 9 {
+		f.pass(retention)
+	}
+	require.Equal(t, fmt.Sprintf("order %d INSTANCE_ERASEDTERMINATEDada", last+1), f.lines(reader)[0])
+}
+
 func TestTheStartOfAnErasedInstanceLastsAsLongAsItsErasure(t *testing.T) {
 	f := newFixture(t)
 	key := f.start(order, "", "")
