@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // orderModel is the process "order": a job of the type in queue, then a message
@@ -32,6 +33,8 @@ type endpoint struct {
 	address string
 	// login has the variables with which commands reach a secure node.
 	login []string
+	// tenant is named in each request, unless it is empty.
+	tenant string
 }
 
 type request struct{ method, path, body, contentType, id string }
@@ -89,6 +92,9 @@ func (d endpoint) try(r request) response {
 	}
 	req.Header.Set("Content-Type", r.contentType)
 	req.Header.Set(rest.RequestIDHeader, r.id)
+	if d.tenant != "" {
+		req.Header.Set(api.TenantHeader, d.tenant)
+	}
 	resp, err := web.Do(req)
 	if err != nil {
 		return response{body: err.Error()}

@@ -64,7 +64,7 @@ func (f *Frontend) changeSuspension(cmd *record.Command, op *api.SuspendProcess,
 		}
 		create := &api.Request{RequestId: cmd.Request.RequestId, Op: &api.Request_CreateBatch{CreateBatch: suspensionPlan(op, changed.Definitions, cmd.Scope)}}
 		batch := &record.Command{Request: create, Fingerprint: fingerprint(create), Actor: cmd.Actor}
-		batchCoordinator{f}.create(batch, op.Address(), deadline, func(created *api.Response) {
+		batchCoordinator{f}.createByKey(op.DefinitionKey, batch, op.Address(), deadline, func(created *api.Response) {
 			if created.Code != api.Code_OK {
 				// The catalog has stored its part, so this request can no longer be refused.
 				done(api.Failure(api.Code_UNKNOWN, "the definitions are changed, but the batch operation for their instances was not confirmed: %s", created.Detail))

@@ -18,6 +18,11 @@ An independent reading of `7db3989f` asked which requests could still act twice.
 But a caller that reaches all tenants and names none passed the guard by. So its deletion, its suspension of a definition by key and its batch migration had a bare id, and a repeat that named the definition's tenant had a qualified one.
 
 Those now always take their tenant from the key, as an evaluation of conditions did. A batch migration thereby selects only the instances of its target's tenant, as its preview does, and no others could be migrated.
-`TestARequestToADeployedKeyHasOneIDWhetherOrNotItNamesItsTenant` in `internal/gateway` shows it. It costs a look-up in the node's cache of the catalog. Such a request in another tenant than the default one is not recognised if it is repeated across the upgrade.
+`TestARequestToADeployedKeyHasOneIDWhetherOrNotItNamesItsTenant` in `internal/gateway` shows it. It costs a look-up in the node's cache of the catalog.
+
+That fix at first lost the requests that the release had stored under a bare id, as an independent check showed with repeats across an upgrade. In another tenant than the default one, a migration
+made a second operation, a suspension acted again and a deletion got 404. In the default one, a migration got 422 once there was a second tenant.
+Those requests are now also looked for under the bare id (`internal/frontend/bare_ids.go`). That costs a field of the catalog's command, and one more read of all shards for such a batch operation.
+`TestRequestsToDeployedKeysAreKnownAsRepeatsAfterAnUpgrade` in `e2e` shows it.
 
 Any other batch operation has its tenants as a part of its filter. With other tenants it is another request, and ids of different tenants must not meet, so it stays a second operation.

@@ -29,6 +29,11 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 			answer = unscoped
 		}
 	}
+	if answer == nil && cmd.BareFingerprint != 0 {
+		if bare := m.earlierAnswer(api.Bare(scopedID(cmd))); bare.GetFingerprint() == cmd.BareFingerprint {
+			return m.respond(bare)
+		}
+	}
 	if answer == nil {
 		var refusal *api.Response
 		answer, refusal = m.answerAnew(cmd, &record.Change{LoggedAt: now, Actor: cmd.Actor})
@@ -38,6 +43,10 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 	} else if !cmd.Repeats(answer.Fingerprint) {
 		return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index, setting or backup: give this one a new id", cmd.RequestId)
 	}
+	return m.respond(answer)
+}
+
+func (m *StateMachine) respond(answer *record.DeployAnswer) *api.Response {
 	deployment := proto.CloneOf(answer.Deployment)
 	deployment.Key += answer.SkippedKeys
 	// The node that announces the change may have a cache too old to list all members.

@@ -1545,9 +1545,11 @@ type CatalogCommand struct {
 	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// As in Command.
-	FormerFingerprint uint64    `protobuf:"fixed64,257,opt,name=former_fingerprint,json=formerFingerprint,proto3" json:"former_fingerprint,omitempty"`
-	Deploy            []*Source `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
-	Delete            uint64    `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
+	FormerFingerprint uint64 `protobuf:"fixed64,257,opt,name=former_fingerprint,json=formerFingerprint,proto3" json:"former_fingerprint,omitempty"`
+	// For a request to a deployed key: what cluster version 4 stored, under the id without its tenant, if the caller named none.
+	BareFingerprint uint64    `protobuf:"fixed64,451,opt,name=bare_fingerprint,json=bareFingerprint,proto3" json:"bare_fingerprint,omitempty"`
+	Deploy          []*Source `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
+	Delete          uint64    `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
 	// With deploy or delete: as in millrace.v1.Deploy.
 	AcceptRepeats bool `protobuf:"varint,300,opt,name=accept_repeats,json=acceptRepeats,proto3" json:"accept_repeats,omitempty"`
 	// With deploy or delete: those of the same processes' definitions that were stored without any.
@@ -1643,6 +1645,13 @@ func (x *CatalogCommand) GetFingerprint() uint64 {
 func (x *CatalogCommand) GetFormerFingerprint() uint64 {
 	if x != nil {
 		return x.FormerFingerprint
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetBareFingerprint() uint64 {
+	if x != nil {
+		return x.BareFingerprint
 	}
 	return 0
 }
@@ -2286,13 +2295,14 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\bIdentity\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1c\n" +
-	"\tselection\x18\x03 \x01(\x06R\tselection\"\xe6\v\n" +
+	"\tselection\x18\x03 \x01(\x06R\tselection\"\x92\f\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12.\n" +
-	"\x12former_fingerprint\x18\x81\x02 \x01(\x06R\x11formerFingerprint\x122\n" +
+	"\x12former_fingerprint\x18\x81\x02 \x01(\x06R\x11formerFingerprint\x12*\n" +
+	"\x10bare_fingerprint\x18\xc3\x03 \x01(\x06R\x0fbareFingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
 	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12&\n" +
 	"\x0eaccept_repeats\x18\xac\x02 \x01(\bR\racceptRepeats\x12N\n" +

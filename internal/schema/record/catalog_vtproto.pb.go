@@ -1580,6 +1580,14 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.BareFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BareFingerprint))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.ChooseStore != nil {
 		size, err := m.ChooseStore.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2894,6 +2902,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	if m.ChooseStore != nil {
 		l = m.ChooseStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BareFingerprint != 0 {
+		n += 10
 	}
 	if m.ClusterVariable != nil {
 		l = m.ClusterVariable.SizeVT()
@@ -7895,6 +7906,16 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 451:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BareFingerprint", wireType)
+			}
+			m.BareFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BareFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 470:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVariable", wireType)
