@@ -118,8 +118,10 @@ func (d *Documents) call(ctx context.Context, method, path, requestID string, in
 	}
 	inDoubt := requestID != "" && d.idsInDoubt.contains(ctx, requestID)
 	timeout := firstTimeout
+	turn := d.turn.Add(1) // Other calls must not lead this one back to the node that it has just left.
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		req, err := http.NewRequestWithContext(ctx, method, d.URLs[int(d.turn.Add(1))%len(d.URLs)]+"/v2/documents"+path, nil)
+		req, err := http.NewRequestWithContext(ctx, method, d.URLs[int(turn)%len(d.URLs)]+"/v2/documents"+path, nil)
+		turn++
 		if err != nil {
 			return nil, invalid(err)
 		}

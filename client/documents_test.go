@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -45,6 +46,26 @@ func TestAnUploadLeavesAFrozenNodeButOutwaitsASlowStore(t *testing.T) {
 		stored, err := d.Upload(within(t, time.Hour), upload("r"))
 		require.NoError(t, err)
 		require.Equal(t, "d", stored.ID)
+	})
+}
+
+func TestUploadsSideBySideMeetAFrozenNodeOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sound := handlerTransport{func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"documentId":"d"}`) }}
+		d := &client.Documents{URLs: []string{"http://sound", "http://frozen"}, HTTP: &http.Client{Transport: sound}}
+		ctx := within(t, 15*time.Second) // That is enough for one silence, and the time is virtual.
+		failures := make(chan error)
+		for range 8 {
+			go func() {
+				_, err := d.Upload(ctx, upload(""))
+				failures <- err
+			}()
+		}
+		var all error
+		for range 8 {
+			all = errors.Join(all, <-failures)
+		}
+		require.NoError(t, all)
 	})
 }
 

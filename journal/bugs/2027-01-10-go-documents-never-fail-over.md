@@ -5,5 +5,6 @@
 **Cause.** An attempt had no time limit of its own.
 
 **Fix.** An attempt ends once the node has neither taken bytes nor answered for 10 s. That time doubles whenever it runs out, so that a slow store gets its turn. A silent node is not remembered, so each call that meets it loses 10 s.
+Each call goes round the nodes by itself. With one turn for all, a later check saw an upload among nine meet the frozen node twice, and take 30 s.
 
-**Test.** `TestAnUploadLeavesAFrozenNodeButOutwaitsASlowStore` in `client`.
+**Test.** `TestAnUploadLeavesAFrozenNodeButOutwaitsASlowStore` and the next test in `client`.
