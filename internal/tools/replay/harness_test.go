@@ -77,6 +77,11 @@ func (e *engine) try(method, path, body string) ([]byte, error) {
 func (e *engine) must(method, path, body string) []byte {
 	e.t.Helper()
 	answer, err := e.try(method, path, body)
+	// Admission goes by the machine's real speed, so a busy one refuses starts for now.
+	for tries := 0; tries < 600 && err != nil && strings.Contains(err.Error(), "RESOURCE_EXHAUSTED"); tries++ {
+		time.Sleep(100 * time.Millisecond)
+		answer, err = e.try(method, path, body)
+	}
 	require.NoError(e.t, err)
 	return answer
 }
