@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"flag"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -18,9 +19,34 @@ import (
 type bugScript struct {
 	openBug, folder string
 	byChance        bool // The bug depends on timing, so it does not show in every run.
+	long            bool // It takes minutes, many nodes or nft, so only `make soak` runs it.
 }
 
-var bugScripts = []bugScript{}
+const longScriptLimit = 7 * time.Minute
+
+var longScripts = flag.Bool("long-scripts", false, "also run the long scripts of the open bugs")
+
+var bugScripts = []bugScript{
+	{openBug: "compensation-loses-before-all", folder: "delivery"},
+	{openBug: "paging-back-by-end-date-never-ends", folder: "user"},
+	{openBug: "why-forgets-history-after-migration", folder: "user"},
+	{openBug: "replay-takes-write-for-local", folder: "views"},
+	{openBug: "wait-states-omit-held-token", folder: "record"},
+	{openBug: "wait-states-omit-call", folder: "record"},
+	{openBug: "hold-counts-as-run", folder: "record"},
+	{openBug: "departed-loop-refuses-messages", folder: "delivery", long: true},
+	{openBug: "changes-need-every-shard", folder: "record", long: true},
+	{openBug: "catalog-outage-multiplies-wait", folder: "time", long: true},
+	{openBug: "clock-jump-stops-writes", folder: "time", long: true},
+	{openBug: "cut-cell-stops-after-step-back", folder: "time", long: true},
+	{openBug: "arbiter-in-zone-of-replica", folder: "replication", long: true},
+	{openBug: "dead-node-never-given-up", folder: "replication", long: true},
+	{openBug: "new-arbiter-replaces-nobody", folder: "replication", long: true},
+	{openBug: "live-shards-unreachable", folder: "scale", long: true},
+	{openBug: "counts-never-answer", folder: "stress", long: true},
+	{openBug: "old-versions-slow-restart", folder: "stress", long: true},
+	{openBug: "slow-node-prefers-starts", folder: "design", long: true, byChance: true},
+}
 
 func TestOpenBugs(t *testing.T) {
 	var machine sync.RWMutex
@@ -33,16 +59,20 @@ func TestOpenBugs(t *testing.T) {
 }
 
 func (s bugScript) expectFailure(t *testing.T, machine *sync.RWMutex) {
-	if s.folder == "upgrade" {
-		earlierBuilds(t)
+	if s.long && !*longScripts {
+		t.Skip("only with -long-scripts")
 	}
-	shown, output, err := s.run(t, machine.RLocker(), scriptLimit)
+	limit := scriptLimit
+	if s.long {
+		limit = longScriptLimit
+	}
+	shown, output, err := s.run(t, machine.RLocker(), limit)
 	if !shown && s.byChance {
 		t.Skipf("The known issue did not show in this run (%v):\n%s", err, output)
 	}
 	if !shown {
 		t.Logf("The others may have starved the script, so it runs again alone (%v):\n%s", err, output)
-		shown, output, err = s.run(t, machine, 5*time.Minute)
+		shown, output, err = s.run(t, machine, longScriptLimit)
 	}
 	require.True(t, shown || err == nil, "the script reached no verdict (%v):\n%s", err, output)
 	knownissue.Expect(t, s.openBug, "DEFECT STANDS", func(t testing.TB) {
