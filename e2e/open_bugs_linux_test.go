@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"flag"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -19,7 +20,7 @@ import (
 type bugScript struct {
 	openBug, folder string
 	byChance        bool // The bug depends on timing, so it does not show in every run.
-	long            bool // It takes minutes, many nodes or nft, so only `make soak` runs it.
+	long            bool // It takes minutes, many nodes, or root and nft, so only `make soak` runs it.
 }
 
 const longScriptLimit = 7 * time.Minute
@@ -87,6 +88,10 @@ func (s bugScript) run(t *testing.T, machine sync.Locker, limit time.Duration) (
 	machine.Lock()
 	defer machine.Unlock()
 	script := filepath.Join("testdata/open", s.folder, strings.ReplaceAll(s.openBug, "-", "_")+".py")
-	output, err = runScript(t, limit, "unshare", "-rn", "sh", "-c", `ip link set lo up && exec python3 "$0"`, script)
+	namespaces := "-rn"
+	if os.Geteuid() == 0 { // A user namespace has only one group, and some long scripts give each node its own.
+		namespaces = "-n"
+	}
+	output, err = runScript(t, limit, "unshare", namespaces, "sh", "-c", `ip link set lo up && exec python3 "$0"`, script)
 	return strings.Contains(output, "DEFECT STANDS"), output, err
 }
