@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -146,6 +147,10 @@ func TestAnyOrderServesAnyNumberOfMatches(t *testing.T) {
 
 func TestASortedPageAtAnyOffsetIsThatOfAPlainSort(t *testing.T) {
 	short.Skip(t)
+	synctest.Test(t, checkSortedPagesAtAnyOffset) // A search has a deadline, which a busy machine would miss.
+}
+
+func checkSortedPagesAtAnyOffset(t *testing.T) {
 	l := tasksOf(12_000)
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, task := range l {

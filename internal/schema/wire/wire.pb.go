@@ -1357,6 +1357,7 @@ type Permit struct {
 	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Zero settles the permit.
 	Wanted uint32 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// When it is asked for: the first and last slot of each shard that it may draw on.
 	// When it is settled: the slot of each job that a worker got.
 	Slots []uint32 `protobuf:"varint,4,rep,packed,name=slots,proto3" json:"slots,omitempty"`
 	// Asks for the permit's life to begin anew, and does not settle it.
