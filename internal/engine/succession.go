@@ -38,26 +38,28 @@ func (e *Engine) watchSuccession() error {
 	if err := e.checkSuccession(atStart); err != nil {
 		return err
 	}
-	e.announceGivenUp()
-	// The loop is its own, since the storage may hang.
-	loop.Every(e.Runtime.NewLoop(loop.Background), checkSuccessionEvery, func() {
-		if err := e.checkSuccession(e.Backups); err != nil {
-			e.member.Store(false)
-			e.Fatal(err)
-		}
-	})
+	if err := e.checkGivenUp(atStart); err != nil {
+		return err
+	}
+	e.watchGivenUp()
+	// The loop is its own, since any other request to the storage may hang.
+	loop.Every(e.Runtime.NewLoop(loop.Background), checkSuccessionEvery, func() { e.stopFor(e.checkSuccession(e.Backups)) })
 	return nil
 }
 
-// checkSuccession returns the error with which the node must stop, if the storage shows that its cluster has been superseded, or has given it up.
+// stopFor stops the node, unless the reason is nil.
+func (e *Engine) stopFor(reason error) {
+	if reason != nil {
+		e.member.Store(false)
+		e.Fatal(reason)
+	}
+}
+
+// checkSuccession returns the error with which the node must stop, if the storage shows that its cluster has been superseded.
 func (e *Engine) checkSuccession(backups backup.Place) error {
 	if m := e.catalog.Map(); m.Version() > 0 {
-		points := backup.PointsOf(backups, m.Cluster)
-		switch err := points.CheckSuccession(0); {
-		case errors.Is(err, backup.ErrSuperseded):
+		if err := backup.PointsOf(backups, m.Cluster).CheckSuccession(0); errors.Is(err, backup.ErrSuperseded) {
 			return e.RecordSuperseded(err)
-		case err == nil:
-			return e.checkGivenUp(points, m)
 		}
 	}
 	return nil
@@ -69,8 +71,7 @@ func (e *Engine) receivePromotion(frame []byte) {
 	switch m := e.catalog.Map(); {
 	case message.UnmarshalVT(frame[1:]) != nil:
 	case message.Supersedes != 0 && message.Supersedes == m.Cluster:
-		e.member.Store(false)
-		e.Fatal(e.RecordSuperseded(fmt.Errorf("%w, as one of its nodes says", backup.ErrSuperseded)))
+		e.stopFor(e.RecordSuperseded(fmt.Errorf("%w, as one of its nodes says", backup.ErrSuperseded)))
 	case e.standby != nil:
 		e.standby.Receive(&message)
 	}

@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,4 +82,91 @@ func TestADownloadThatBreaksOffGoesOnOrNamesTheCause(t *testing.T) {
 
 	_, err = backup.Open(breakingAfter(0))
 	require.ErrorContains(t, err, "broke off")
+}
+
+func TestAFileIsFoundAlthoughThePooledConnectionsAreDead(t *testing.T) {
+	const connections = 4
+	var pooled sync.Map
+	var all sync.WaitGroup
+	all.Add(connections)
+	place := servedBy(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "earlier") {
+			pooled.Store(r.RemoteAddr, true)
+			all.Done()
+			all.Wait()
+		} else if _, isDead := pooled.Load(r.RemoteAddr); isDead {
+			assert.False(t, r.Close, "a repeat has taken a pooled connection")
+			<-r.Context().Done()
+		}
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("a claim"))
+	})
+	var earlier sync.WaitGroup
+	for range connections {
+		earlier.Go(func() {
+			_, err := place.Open("earlier")
+			assert.NoError(t, err)
+		})
+	}
+	earlier.Wait()
+	found, err := place.Has("promoted")
+	require.NoError(t, err)
+	require.True(t, found)
+}
+
+func TestASlowAnswerCountsAlthoughItsRepeatsAreRefused(t *testing.T) {
+	var asked atomic.Int32
+	repeated := make(chan struct{})
+	place := servedBy(t, func(w http.ResponseWriter, r *http.Request) {
+		switch asked.Add(1) {
+		case 1:
+			select {
+			case <-repeated:
+			case <-r.Context().Done():
+			}
+			http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("a claim"))
+			return
+		case 3:
+			close(repeated)
+		}
+		w.WriteHeader(http.StatusForbidden)
+	})
+	found, err := place.Has("promoted")
+	require.NoError(t, err)
+	require.True(t, found)
+}
+
+func TestManyOpenDownloadsShareTheirMemory(t *testing.T) {
+	const files = 100
+	object := make([]byte, 2*maxRangeBytes)
+	place := servedBy(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(object))
+	})
+	open := func() *download {
+		file, err := place.Open("part")
+		require.NoError(t, err)
+		_, err = io.CopyN(io.Discard, file, 1)
+		require.NoError(t, err)
+		return file.(*download)
+	}
+	heldLater := func(d *download) int {
+		_, err := io.CopyN(io.Discard, d, minRangeBytes)
+		require.NoError(t, err)
+		return len(d.buffer) + 1
+	}
+	var all []*download
+	for range files {
+		all = append(all, open())
+	}
+	held := 0
+	for _, d := range all {
+		held += heldLater(d)
+	}
+	require.LessOrEqual(t, held, rangesBytes)
+	for _, d := range all {
+		require.NoError(t, d.Close())
+	}
+	alone := open()
+	defer alone.Close()
+	require.Equal(t, maxRangeBytes, heldLater(alone))
 }

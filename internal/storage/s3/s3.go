@@ -2,13 +2,10 @@
 package s3
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -31,8 +28,9 @@ const requestTimeout = 50 * time.Second
 
 // place is a prefix in a bucket. The prefix has no slash at either end.
 type place struct {
-	client         minio.Core
-	bucket, prefix string
+	// unpooled opens a connection for each request.
+	client, unpooled minio.Core
+	bucket, prefix   string
 }
 
 // At returns the place that a name such as s3://bucket/prefix stands for. It sends no request.
@@ -60,24 +58,29 @@ func placeAt(name string) (place, error) {
 	if strings.Trim(endpoint.Path, "/") != "" {
 		return place{}, fmt.Errorf("AWS_ENDPOINT_URL is %q, but storage under a path is not supported: give a URL that ends with the host", address)
 	}
-	transport, err := trusting(os.Getenv("AWS_CA_BUNDLE"))
+	secure := endpoint.Scheme == "https"
+	transport, err := trusting(os.Getenv("AWS_CA_BUNDLE"), secure)
 	if err != nil {
 		return place{}, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: transport,
-		Creds: credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
-	})
-	if err != nil {
+	creds := credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)})
+	over := func(t *http.Transport) (*minio.Core, error) {
+		return minio.NewCore(endpoint.Host, &minio.Options{Secure: secure, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: t, Creds: creds})
+	}
+	once := transport.Clone()
+	once.DisableKeepAlives = true
+	client, err := over(transport)
+	unpooled, unpooledErr := over(once)
+	if err := cmp.Or(err, unpooledErr); err != nil {
 		return place{}, fmt.Errorf("%s: %w", name, err)
 	}
-	return place{*client, bucket, strings.Trim(prefix, "/")}, nil
+	return place{*client, *unpooled, bucket, strings.Trim(prefix, "/")}, nil
 }
 
-// trusting returns a transport that trusts only the certificates in a file. Without a file it returns nil, for the default one.
-func trusting(bundle string) (http.RoundTripper, error) {
+// trusting returns a transport that trusts only the certificates in a file. Without a file it returns the default one.
+func trusting(bundle string, secure bool) (*http.Transport, error) {
 	if bundle == "" {
-		return nil, nil
+		return minio.DefaultTransport(secure)
 	}
 	certificates, err := os.ReadFile(bundle)
 	if err != nil {
@@ -94,7 +97,10 @@ func trusting(bundle string) (http.RoundTripper, error) {
 	return transport, nil
 }
 
-func (p place) Sub(name string) backup.Place { return place{p.client, p.bucket, p.key(name)} }
+func (p place) Sub(name string) backup.Place {
+	p.prefix = p.key(name)
+	return p
+}
 
 func (p place) key(name string) string { return path.Join(p.prefix, name) }
 
@@ -163,82 +169,8 @@ func (p place) list(after string, visit func(name string) bool) error {
 	return p.naming(prefix, context.Cause(ctx))
 }
 
-func (p place) Has(name string) (bool, error) {
-	_, err := p.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 func (p place) Remove(name string) error {
 	return p.request(p.key(name), func(ctx context.Context) error {
 		return p.client.RemoveObject(ctx, p.bucket, p.key(name), minio.RemoveObjectOptions{})
 	})
 }
-
-func (p place) Open(name string) (io.ReadCloser, error) {
-	d := &download{place: p, key: p.key(name)}
-	return d, p.request(d.key, func(ctx context.Context) (err error) {
-		d.object, err = p.client.StatObject(ctx, p.bucket, d.key, minio.StatObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			return fs.ErrNotExist
-		}
-		return err
-	})
-}
-
-// rangeBytes is how much a download asks for at once. A restore has dozens open for each shard.
-const rangeBytes = 2 << 20
-
-// A download reads an object range by range. So each request has a timeout, however slowly the reader goes.
-type download struct {
-	place
-	key    string
-	object minio.ObjectInfo
-	// fetched counts the bytes that have been put in the buffer.
-	fetched int64
-	buffer  bytes.Buffer
-}
-
-func (d *download) Read(into []byte) (int, error) {
-	if d.buffer.Len() == 0 && d.fetched < d.object.Size {
-		if err := d.request(d.key, d.fill); err != nil {
-			return 0, err
-		}
-	}
-	return d.buffer.Read(into)
-}
-
-// fill puts some bytes in the buffer. The client repeats a request that fails, but not one whose body breaks off.
-func (d *download) fill(ctx context.Context) error {
-	const attempts, pause = 5, 100 * time.Millisecond
-	for attempt := 1; ; attempt++ {
-		body, size, err := d.nextRange(ctx)
-		if err != nil {
-			return err
-		}
-		n, err := io.CopyN(&d.buffer, body, size)
-		_ = body.Close()
-		d.fetched += n
-		if n > 0 {
-			return nil // The next range begins with whatever is missing.
-		}
-		if attempt == attempts {
-			return fmt.Errorf("the download broke off %d times at byte %d: %w", attempts, d.fetched, err)
-		}
-		time.Sleep(pause * time.Duration(attempt))
-	}
-}
-
-func (d *download) nextRange(ctx context.Context) (body io.ReadCloser, size int64, err error) {
-	size = min(rangeBytes, d.object.Size-d.fetched)
-	var options minio.GetObjectOptions
-	if err := cmp.Or(options.SetRange(d.fetched, d.fetched+size-1), options.SetMatchETag(d.object.ETag)); err != nil {
-		return nil, 0, err
-	}
-	body, _, _, err = d.client.GetObject(ctx, d.bucket, d.key, options)
-	return body, size, err
-}
-
-func (d *download) Close() error { return nil }
