@@ -102,7 +102,7 @@ func (p *primary) fullBackupAfter(b *backup.Backup) string {
 
 // discover returns the cluster of the backup that a restore would take, unless that cluster has been superseded.
 func (p *primary) discover() (cluster uint64, err error) {
-	b, err := backup.Choose(p.place, p.at)
+	b, err := backup.ChooseForStandby(p.place, p.at)
 	if err != nil {
 		return 0, err
 	}

@@ -46,6 +46,9 @@ type promotion struct {
 // It claims nothing unless every node has loaded that point. After an error the node is still a standby. backups is as for Origin.Refound.
 func (s *Standby) Promote(first *record.Change, backups backup.Place, done func(*restore.Origin, error)) {
 	p := &promotion{Standby: s, first: first, backups: backups, done: done}
+	if s.reserver == 0 {
+		s.reserver = first.Cluster
+	}
 	var b *backup.Backup
 	s.prepare(first.Members, nil, p.then(func() {
 		s.onStorage(0, func() (err error) {
@@ -76,7 +79,7 @@ func (p *promotion) then(next func()) func(error) {
 }
 
 func (p *promotion) reserve() (err error) {
-	p.generation, err = p.origin.Reserve(p.first.Cluster, p.backups)
+	p.generation, err = p.origin.Reserve(p.reserver, p.backups)
 	return err
 }
 

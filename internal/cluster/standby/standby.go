@@ -62,6 +62,8 @@ type Standby struct {
 	prepared [2]*restore.Origin
 	// poll is nil unless the node is the founder, and is promoting the standby.
 	poll *poll
+	// reserver is the name in which all the node's attempts reserve keys, so that refused ones do not use up the ranges.
+	reserver uint64
 	// cleared says that the folder has been deleted.
 	cleared bool
 	status  Status

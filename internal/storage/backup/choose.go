@@ -170,7 +170,26 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 	all, err := listFor(place, at)
 	if err != nil {
 		return nil, err
-	} else if len(all) == 0 {
+	}
+	return chooseAmong(all, place, at)
+}
+
+// ChooseForStandby is Choose for one that needs only the cluster, and then takes its points. So a full backup that is not whole
+// is no obstacle, unless it is the only sign of its cluster.
+func ChooseForStandby(place Place, at time.Time) (*Backup, error) {
+	all, err := listFor(place, at)
+	if err != nil {
+		return nil, err
+	}
+	last := lastOfEachCluster(all)
+	return chooseAmong(slices.DeleteFunc(all, func(l Listed) bool {
+		_, hasOthers := last[l.cluster]
+		return l.Number == 0 && l.Trouble != nil && hasOthers
+	}), place, at)
+}
+
+func chooseAmong(all []Listed, place Place, at time.Time) (b *Backup, err error) {
+	if len(all) == 0 {
 		return nil, fmt.Errorf("%s is no whole backup, and has none in it", place)
 	}
 	if err := checkRelated(all); err != nil {
@@ -178,7 +197,6 @@ func Choose(place Place, at time.Time) (*Backup, error) {
 	}
 	dated := slices.DeleteFunc(slices.Clone(all), func(l Listed) bool { return l.undated != nil })
 	slices.Reverse(dated)
-	var b *Backup
 	for i := indexFor(at, dated); i >= 0; i = indexFor(at, dated) {
 		b, err = dated[i].Open()
 		if err == nil && b.chains == nil && !at.IsZero() && b.Began != at.UnixMilli() {

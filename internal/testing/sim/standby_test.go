@@ -390,6 +390,28 @@ func TestAPromotionThatCannotReserveItsKeysClaimsNothing(t *testing.T) {
 	}).failures)
 }
 
+func TestRefusedPromotionsShareOneRangeOfKeys(t *testing.T) {
+	t.Parallel()
+	r, keys := recordWaiters(t, 1, 2)
+	p := r.standbyPlan(1, 3)
+	storage := failing{p.archive, ".promoting-", new(atomic.Bool)}
+	p.archive = storage
+	require.Empty(t, simulate(t, p, logs(), func(w *world) {
+		last := r.showAll(w)
+		storage.fails.Store(true)
+		for range 3 {
+			refusal := w.promote().Refusal
+			w.must(strings.Contains(refusal, "cannot claim"), "the promotion says %q", refusal)
+			w.sleep(time.Minute)
+		}
+		storage.fails.Store(false)
+		w.mustPromoteAt(last)
+		w.mustHaveOnly(keys)
+		generation := w.catalog().Restored().Generation
+		w.must(generation == 1, "the cluster has the generation %d", generation)
+	}).failures)
+}
+
 // claimed is storage that runs a function as soon as it has a standby's claim.
 type claimed struct {
 	vfs.FS
