@@ -74,6 +74,7 @@ func describePromotion(w io.Writer, p rest.Promotion) {
 		lag := (time.Duration(p.Point.Lag) * time.Millisecond).Round(100 * time.Millisecond)
 		fmt.Fprintf(w, "This node of the standby has the writes of cluster %s up to %s, which is %s ago.\n", p.Point.Primary, p.Point.Time, lag)
 		fmt.Fprintln(w, "Later ones may be lost if you promote it with --accept-data-loss. Nothing was changed.")
+		fmt.Fprintln(w, "A promotion stops that cluster for good, even if the standby follows a copy of its backup.")
 	}
 	if p.Trouble != "" {
 		fmt.Fprintf(w, "Warning: %s\n", p.Trouble)

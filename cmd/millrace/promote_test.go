@@ -42,7 +42,7 @@ func TestPromoteOrdersOnlyWithTheLossAcceptedAndUntilItEnds(t *testing.T) {
 	out, orders, err := promote("promote", rest.Promotion{Point: point, Trouble: "a node is down"})
 	require.NoError(t, err)
 	require.Zero(t, orders)
-	require.Regexp(t, `(?s)up to 1970-01-01T00:01:00.*4s ago.*Nothing was changed.*Warning: a node is down`, out)
+	require.Regexp(t, `(?s)up to 1970-01-01T00:01:00.*4s ago.*Nothing was changed.*stops that cluster for good.*Warning: a node is down`, out)
 
 	out, orders, err = promote("promote --accept-data-loss",
 		rest.Promotion{Point: point}, rest.Promotion{Point: point, Cluster: "9"}, rest.Promotion{Point: point, Cluster: "9", Serves: true})
