@@ -132,6 +132,15 @@ func after(now time.Time, value feel.Value) (at time.Time, want string) {
 	return at, ""
 }
 
+// IsForTimeOfDay reports whether a TimerWait is for a date or a cycle with fixed times. The others are for a duration.
+func (w *Wait) IsForTimeOfDay() bool {
+	if w.Repeats() {
+		c, _ := cycle.Parse(w.Name) // Cycle.String wrote this text, so it parses.
+		return c.HasFixedTimes()
+	}
+	return w.element.Trigger != nil && w.element.Trigger.Kind == bpmn.Date
+}
+
 func (w *Wait) isDateOfStart() bool {
 	return w.element.Kind == bpmn.StartEvent && w.element.Trigger.Kind == bpmn.Date
 }

@@ -107,6 +107,9 @@ func (c Cycle) First(since, now int64) (due int64, ok bool) {
 	return c.after(now, now)
 }
 
+// HasFixedTimes reports whether the cycle is cron, or an interval with a start.
+func (c Cycle) HasFixedTimes() bool { return c.cron != nil || c.start != nil }
+
 // BeginsBefore reports whether the cycle has a start, and that is earlier than at.
 func (c Cycle) BeginsBefore(at int64) bool {
 	return c.start != nil && c.start.Before(time.UnixMilli(at))

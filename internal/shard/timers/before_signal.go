@@ -38,7 +38,7 @@ func (tq *Queues) unlistCausal(inst *process.Instance, w *process.Wait) {
 func (tq *Queues) DueBy(i *instances.Instance, t int64) (due []*record.Input, isSure bool) {
 	passed := tq.Meta.Passed - tq.WallsBehind
 	consider := func(member *instances.Instance, w *process.Wait) {
-		if w.DueAt > min(t, passed) || tq.WhenWallsReached(w.DueAt) > t {
+		if w.DueAt > min(t, passed) || tq.fellDueAt(w) > t {
 			return
 		}
 		if from := tq.countsFrom(member.Instance, w); from <= t {

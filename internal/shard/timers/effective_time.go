@@ -12,15 +12,24 @@ import (
 // The problem: an outage makes a timer late. The waits behind it must get the messages and signals that they would have got without that.
 //
 // The invariant: a timer counts from its due time, unless it could not have fired then even on a healthy shard, because it was set for
-// the past or a suspension held it. It then counts from just after its setting or the resumption. A due time goes by the wall clocks,
-// and State.WhenWallsReached turns it into the cluster's time.
+// the past or a suspension held it. It then counts from just after its setting or the resumption. fellDueAt says when the due time came.
 //
 // A timer that is set by a late one, such as the next occurrence of a cycle, may be overdue only because of that delay. Its row of the kind
 // rows.AuxOverdue keeps the causal context that set it, behind the count of rollbacks.
 
+// fellDueAt returns the cluster's time at which a timer fell due. A time of day comes when the wall clocks show it.
+// A duration runs from the later of the two times, so it is over when the first of them has reached its end.
+func (tq *Queues) fellDueAt(w *process.Wait) int64 {
+	at := tq.WhenWallsReached(w.DueAt)
+	if at > w.DueAt && !w.IsForTimeOfDay() {
+		return w.DueAt
+	}
+	return at
+}
+
 // delayedCausal returns what the row of an overdue timer keeps of the causal context that is setting it.
 func (tq *Queues) delayedCausal(inst *process.Instance, w *process.Wait) []byte {
-	if max(tq.Causal.From, inst.ResumedAt()) >= tq.WhenWallsReached(w.DueAt) {
+	if max(tq.Causal.From, inst.ResumedAt()) >= tq.fellDueAt(w) {
 		return nil
 	}
 	return tq.Encode(tq.Causal.Released().Record())
@@ -43,7 +52,7 @@ func effectiveTime(inst *process.Instance, w *process.Wait, due int64, overdue [
 // causalOf returns the causal context of a timer that is about to fire. overdue is its row of the kind rows.AuxOverdue,
 // or nil.
 func (tq *Queues) causalOf(inst *process.Instance, w *process.Wait, overdue []byte) state.CausalContext {
-	c := tq.DueSince(effectiveTime(inst, w, tq.WhenWallsReached(w.DueAt), overdue))
+	c := tq.DueSince(effectiveTime(inst, w, tq.fellDueAt(w), overdue))
 	if len(overdue) > 1 {
 		c.History = state.CausalContextOf(rows.Parse[record.CausalContext](overdue[1:])).History
 	}

@@ -52,6 +52,30 @@ func TestAWaitBehindATimerCountsFromItsDueTimeByTheWallClocks(t *testing.T) {
 	}
 }
 
+// Such a timer is set by the cluster's time, so the wall clocks show its due time only after its duration is over.
+func TestAWaitBehindADurationCountsFromItsEndAfterTheClocksAreSetBack(t *testing.T) {
+	t.Parallel()
+	for _, timer := range []string{"duration PT10S", "cycle R1/PT10S"} {
+		t.Run(timer, func(t *testing.T) {
+			withSites(t, *firstSeed, 2, func(w *world, sites []site) {
+				home := sites[0]
+				d := distantSites{w, home, sites[1], 0, home.anyShard(), sites[1].anyShard()}
+				name := w.boxOn(d.buffers)
+				w.deploy(sketched("sleeper", "work: serviceTask; job work\ngate: boundaryEvent; on work; "+timer+"\nstart -> work\n"+hearAfterGate(name)))
+				site{w, w.nodes}.stepClocks(-1500 * time.Millisecond)
+				w.sleep(3 * time.Second)
+				key := home.tell(startAt("sleeper", w.boxOn(d.instances), name)).Key
+				w.sleep(9700 * time.Millisecond)
+				d.broadcast(name)
+				w.sleep(600 * time.Millisecond)
+				since := d.broadcast(name)
+				w.sleep(10 * time.Second)
+				assert.Equal(t, []uint64{since}, home.keysOfEvents(key, record.SignalReceived))
+			})
+		})
+	}
+}
+
 // The timer falls due during an outage, and the clocks step between that and its firing.
 func TestALateTimerGoesByTheClocksOfItsDueTime(t *testing.T) {
 	t.Parallel()
