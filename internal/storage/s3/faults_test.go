@@ -87,6 +87,7 @@ func TestADownloadThatBreaksOffGoesOnOrNamesTheCause(t *testing.T) {
 func TestAFileIsFoundAlthoughThePooledConnectionsAreDead(t *testing.T) {
 	const connections = 4
 	var pooled sync.Map
+	var stalled atomic.Int32
 	var all sync.WaitGroup
 	all.Add(connections)
 	place := servedBy(t, func(w http.ResponseWriter, r *http.Request) {
@@ -95,7 +96,7 @@ func TestAFileIsFoundAlthoughThePooledConnectionsAreDead(t *testing.T) {
 			all.Done()
 			all.Wait()
 		} else if _, isDead := pooled.Load(r.RemoteAddr); isDead {
-			assert.False(t, r.Close, "a repeat has taken a pooled connection")
+			assert.EqualValues(t, 1, stalled.Add(1), "a repeat has taken a pooled connection")
 			<-r.Context().Done()
 		}
 		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("a claim"))
