@@ -1,7 +1,7 @@
 # Getting through pairs of faults by default
 
 Date: 2027-01-10
-Status: proposed. It has no model, no measurement and no review yet. It would extend [the arbiter](2027-01-10-arbiter.md).
+Status: proposed. It has no model and no measurement. [A review](runs/2027-01-10-review-of-two-designs.md) upheld the proof, but found losses in rule 2, and more cases that stop than this entry claims. Do not build rules 2 and 3. It would extend [the arbiter](2027-01-10-arbiter.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Two times: one for order, and one for the time of day
 
 Date: 2027-01-10
-Status: proposed. Only the model exists, and nobody has reviewed the design. It would replace [one time](2027-01-10-one-time.md).
+Status: proposed. Only the model exists, and [a review](runs/2027-01-10-review-of-two-designs.md) asks for changes to the votes before they are built. It would replace [one time](2027-01-10-one-time.md).
 
 ## Problem
 
