@@ -52,6 +52,14 @@ func (p *promise) describe(report *Report) {
 	report.Log.Term = max(report.Log.Term, p.log.Term)
 }
 
+// AttestedIndex returns how far the replica's log must reach to attest to the promises that it holds.
+func (m *Machine) AttestedIndex() (index uint64) {
+	for _, p := range m.allPeers() {
+		index = max(index, p.promise.log.Last.Index)
+	}
+	return index
+}
+
 // Fences reports whether Raft's messages to and from a peer must be dropped.
 func (m *Machine) Fences(peer uint64) bool { return m.durable.Fenced == peer }
 

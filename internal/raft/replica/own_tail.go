@@ -11,9 +11,11 @@ import "go.etcd.io/raft/v3/raftpb"
 //
 // Raft allows that, since a leader need not have stored an entry that it sends. Only the leader itself has counted its copy, and
 // it never commits in that term again. A follower that has such an entry may still come to lead, and commit it.
-// An entry stays once another party relies on this copy: a later leader, a voter, the arbiter, or one that takes it for its floor.
+// An entry stays once another party relies on this copy: a later leader, a voter, the arbiter, one that takes it for its floor,
+// or one that has left its fence here.
 //
 // A leader that crashes does not know afterwards which of its last entries it had committed, so it keeps them all.
+// Nor does a follower know that its leader has removed an entry. So the log of either may differ from a later leader's.
 
 // An ownTail is the end of a replica's log on which nobody else relies.
 type ownTail struct {
@@ -51,7 +53,7 @@ func (t *ownTail) onAppend(m *raftpb.Message) {
 }
 
 func (rn *raftNode) lastBeforeOwnTail() uint64 {
-	return max(rn.tail.promised, rn.raft.BasicStatus().GetCommit())
+	return max(rn.tail.promised, rn.raft.BasicStatus().GetCommit(), rn.replica.recovery.AttestedIndex())
 }
 
 // dropOwnTail is called when Raft has nothing ready. Raft keeps no copy of a stored log's end, and so sees the new one.

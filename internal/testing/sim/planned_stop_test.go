@@ -155,3 +155,32 @@ func TestAFormerMachineWithAFenceIsNoWitnessForAWipedPeer(t *testing.T) {
 		})
 	})
 }
+
+// A's disk stalls as B stops. So A steps down before it has committed all that B had when it left its fence.
+func TestAFenceLastsWhenItsHolderStepsDown(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		runScript(t, reliablePlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			starts := w.startWaiters()
+			w.stop(record.Kill, w.nodes[2])
+			w.sleep(3 * time.Second)
+			isBusy := true
+			w.spawn(func() {
+				for isBusy {
+					w.sleep(5 * time.Millisecond)
+					w.spawn(func() { w.call(a, w.waiter()) })
+				}
+			})
+			w.slowSyncs(a, 200*time.Millisecond, time.Minute)
+			restartB := w.stopAsPlanned(record.Reboot, b)
+			isBusy = false
+			w.slowSyncs(a, time.Hour, 3*time.Second)
+			w.sleep(10 * time.Second)
+			restartB()
+			w.must(w.eventually(10*time.Second, b.ready), "B waits for the dead node")
+			w.mustKeep(starts)
+		})
+	})
+}
