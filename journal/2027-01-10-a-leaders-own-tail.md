@@ -20,16 +20,19 @@ Only the last was built. The others failed on paper.
 | Skip keys in every term | It would not keep apart the keys of jobs, which count within an instance, nor commit numbers or catalog versions. |
 | A leader that steps down removes the entries that it proposed and did not commit | Chosen. |
 
-A follower's entry is on two replicas, so later leaders have it too. The entries that differ from the lost history are those that only their proposer has, and while it runs,
-the proposer knows exactly which it has committed. So the rule needs no order, no format and no code in the shards or the catalog, and it makes the repair's assumption true.
+We took it that later leaders have each entry of a follower; see the wrong guesses. Then the entries that differ from the lost history are those that only their proposer has, and while it runs,
+the proposer knows exactly which it has committed. So the rule needs no order, no format and no code in the shards or the catalog, and it makes the repair's assumption true in the usual case.
 
 It is safe in Raft, where a leader may send an entry without having stored it. Nobody but that leader has counted its copy. An entry stays once the replica has acknowledged it to a later leader,
 has asked for votes with it, or has named it to the arbiter.
 
-## A wrong guess
+## Wrong guesses
 
 We first let a replica remove entries that it had reported to a recovering peer, since a later testimony lowers a floor. `TestAnArbiterLetsShardsOutlastAPairOfFaults` then hung at seed 1:
 two recovering replicas had each taken the floor from the other, and no log reached it any more. So such an answer now keeps the entries too.
+
+An [independent check](runs/2027-01-10-check-of-recovery-fixes.md) found two more. The holder of a fence must keep the entries that the stopped replica had, or that one [waits for a dead peer](bugs/2027-01-10-fence-holder-removes-tail.md).
+And a follower's entry is no longer on two replicas once its leader has removed it, so a later leader may lack it.
 
 ## Results
 
@@ -41,6 +44,9 @@ The helper `takeFloorFromC` of two older tests relied on a leader keeping such e
 
 A leader keeps its entries if it stops between the cut and its stepping down, which takes 0.8 to 1.6 s, or if a recovering peer asks for its log in that time.
 If the other two then serve on and are both lost, the four bugs can still show.
+
+The rule itself opens one such case. One follower is down or behind, and the other is cut off with entries that it has stored and could not acknowledge. The leader steps down, removes them, and goes on with the first.
+If those two are then lost, the survivor has entries that were replaced. Without the rule, the leader would have committed them. This takes one fault more than the case that the rule mends.
 
 After a crash, the disk of a leader that has acknowledged its last entry is the same as that of one which was cut off before it could. The first must keep the entry and its keys, and the second must not.
 Telling them apart takes a second sync before each reply. We did not try the two cheaper steps, which would only narrow the case: a durable note once commits have stalled for a tick,

@@ -11,3 +11,4 @@
 **Cost.** One more write to the log when a leader loses its majority with requests in flight. No format changes.
 
 **Test.** `TestALeaderThatWasCutOffKeepsWhatItAcknowledgedAndUsesNoLostKey` in `internal/testing/sim`, and `TestACatalogsLeaderThatWasCutOffUsesNoLostKeyOrVersion` in `internal/testing/sim`.
+`TestASurvivorWithEntriesThatWereReplacedUsesNoLostKey` is expected to fail. It shows two of the cases that are left, and both also showed on real nodes.

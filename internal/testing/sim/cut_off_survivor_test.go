@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -115,6 +118,54 @@ func TestACatalogsLeaderThatWasCutOffUsesNoLostKeyOrVersion(t *testing.T) {
 			w.deploy(sketched("later", "start -> end"))
 			definition := w.catalog().Definition(key)
 			w.must(definition == nil && nodes == 3 || definition.Definition.ProcessId == "acknowledged", "the key %d names %v", key, definition)
+		})
+	}
+}
+
+// Each case leaves the survivor with a deployment that the other two have replaced, and that it cannot know to be uncommitted.
+func TestASurvivorWithEntriesThatWereReplacedUsesNoLostKey(t *testing.T) {
+	t.Parallel()
+	deploy := func(w *world, via *node, process string) {
+		w.exchange(via, &api.Request{RequestId: process, Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{sketched(process, "start -> end")}}}})
+	}
+	for name, leaveTail := range map[string]func(w *world, leader *node, followers []*node) (survivor *node, heal func()){
+		"a leader is killed before it steps down": func(w *world, leader *node, followers []*node) (*node, func()) {
+			heal := w.sever([]*node{leader}, followers)
+			w.spawn(func() { deploy(w, leader, "replaced") })
+			w.sleep(300 * time.Millisecond)
+			w.stop(record.Kill, leader)()
+			return leader, heal
+		},
+		"a follower has what its leader removes": func(w *world, leader *node, followers []*node) (*node, func()) {
+			restart := w.stop(record.Kill, followers[1])
+			w.cut(followers[:1], []*node{leader})
+			w.spawn(func() { deploy(w, leader, "replaced") })
+			w.sleep(300 * time.Millisecond)
+			heal := w.sever(followers[:1], w.others(followers[0]))
+			w.sleep(15 * time.Second)
+			restart()
+			return followers[0], heal
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var named string
+			mustRecover(t, reliablePlan(1, 3), func(w *world) {
+				w.sleep(3 * time.Second)
+				leader, followers := w.splitAtLeader(w.groups()[0])
+				survivor, heal := leaveTail(w, leader, followers)
+				lost := w.others(survivor)
+				w.sleep(5 * time.Second)
+				deploy(w, lost[0], "acknowledged")
+				key := w.catalog().Process("acknowledged", 0).Definition.Key
+				giveUp(w, survivor, lost, heal)
+				if definition := w.catalog().Definition(key); definition != nil {
+					named = definition.Definition.ProcessId
+				}
+			})
+			knownissue.Expect(t, "survivor-tail-reuses-keys", "a lost key names another process", func(t testing.TB) {
+				require.NotEqual(t, "replaced", named, "a lost key names another process")
+			})
 		})
 	}
 }
