@@ -7,19 +7,18 @@ a repeat must be recognized, and a wait whose subscription arrives late must sti
 
 ## Options
 
-Only the last was built.
-
 | Option | Verdict |
 |---|---|
 | Every message drops its variables as it expires | One more sweep and write for each message, and any wait that is delayed by an outage would lose its data. |
 | An erasure deletes the message or the signal | A repeat would be delivered again, and a late wait of another process would never get an acknowledged message. |
-| An erasure takes out only the variables | Built. Only erasures pay for messages. A late wait gets the event once, without the erased data. |
+| An erasure takes out only the variables | Built in `9f4c9c0c`, and undone. With two of five nodes down, 13 of 13 late waits of other instances went on without their variables, and nothing in their journals said so. |
+| The variables go once no wait can be late for them | Not built. No shard knows that: lateness hides in overdue timers, outboxes and backlogs, and passes from shard to shard. |
+| The copies stay for their time, and the manual lists them | Chosen. A copy that expires by itself does less harm than a live instance that decides without its data. |
 
-A message keeps its variables while it has not expired, is in flight, or is reserved for a suspended instance. A signal keeps them until every shard that is owed it has logged it.
-
-A wrong guess: the names of thrown signals could be read from a journal's steps without its model. The test with markers still found the signals, and
-the thrower now has an auxiliary row for each name.
+A wrong guess in `9f4c9c0c`: the names of thrown signals could be read from a journal's steps without its model. The test with markers still found the signals, and
+the thrower needed an auxiliary row for each name.
 
 ## What is left
 
-A message's correlation key is part of its id, and stays with that for the dedup window. A signal that was thrown before the upgrade keeps its variables for its hour.
+A message's variables and correlation key stay for the dedup window past its expiry, and a signal's variables for an hour. To remove them sooner, the cluster
+needs a time before which no wait can count as open any more. `TestALateWaitGetsItsVariablesAfterAnotherInstanceIsErased` guards the next attempt.

@@ -162,7 +162,19 @@ func (r *Runner) ThrowReturned(inst *Instance, c Cause, waitID uint64, message s
 
 // Children yields the keys of the children that some steps show. It needs no model, and stops at corruption.
 func Children(instanceKey uint64, steps []byte) iter.Seq[uint64] {
-	return keysOf(childStarted, instanceKey, steps)
+	return func(yield func(uint64) bool) {
+		var s step
+		for journal := (reader{data: steps}); s.read(&journal, instanceKey); {
+			for s.events.more() {
+				e := event{kind: eventKind(s.events.below(len(eventKinds)))}
+				s.events.uint() // This is its element.
+				e.readFields(&s.events, position{instanceKey: instanceKey})
+				if s.events.failed || e.kind == childStarted && !yield(e.key) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // An instance and its children form a call tree, which lives in one slot and takes one input at a time. Only the calls

@@ -63,10 +63,7 @@ func (s *Shard) connectParts() {
 	s.starts = starts.Table{State: all, Models: s.models, Instances: &s.instances, Barriers: &s.barriers}
 	s.startEvents = starts.Events{State: all, Models: s.models}
 	s.conditionals = starts.Conditionals{State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts}
-	s.eraser = erasure.Eraser{
-		State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Barriers: &s.barriers,
-		EraseMessage: s.correlationBuffers.OnTakerErased, EraseSignals: s.directory.OnThrowerErased,
-	}
+	s.eraser = erasure.Eraser{State: all, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, Barriers: &s.barriers}
 	s.documents = documents.Table{State: all, Instances: &s.instances, Outbox: &s.outbox}
 	s.calls = calls.Table{
 		State: all, Models: s.models, Instances: &s.instances, Starts: &s.starts, Outbox: &s.outbox, CallTrees: &s.callTrees,
@@ -75,7 +72,6 @@ func (s *Shard) connectParts() {
 	s.directory = signals.Directory{
 		State: all, KeptIDs: &s.keptIDs, Models: s.models, Instances: &s.instances, Starts: &s.starts, CallTrees: &s.callTrees,
 		Fanouts: &s.fanouts, Retained: &s.retained, Outbox: &s.outbox, Barriers: &s.barriers, DeliverLocal: s.receiver.deliverLocal,
-		NoteThrown: s.eraser.NoteThrown, EraseThrown: s.eraser.EraseThrown,
 	}
 	s.signalWaits = signals.Waits{State: all, Fanouts: &s.fanouts, Retained: &s.retained, CallTrees: &s.callTrees, Outbox: &s.outbox}
 	s.fanouts = signals.Fanouts{

@@ -10,4 +10,4 @@
 
 **Cost.** The reason also goes when the instance's retention is over. A text that cluster version 4 has stored is no longer shown once its instance is gone, but stays in the part's row until that expires.
 
-**Test.** `TestNoInputOfAnErasedInstanceRemainsInTheAPIOrInANewBackup` in `internal/node`.
+**Test.** `TestOnlyTheListedInputsOfAnErasedInstanceRemainInTheAPIOrInANewBackup` in `internal/node`.

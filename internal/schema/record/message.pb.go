@@ -2343,9 +2343,7 @@ type Message struct {
 	// One of them has lost it, and it has not been renewed since.
 	LostByTaker bool `protobuf:"varint,87,opt,name=lost_by_taker,json=lostByTaker,proto3" json:"lost_by_taker,omitempty"`
 	// A repeat has been told to publish a copy, which lasts until then. So does this id, which leads the next repeat there.
-	CopiedUntil int64 `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
-	// An instance that took it has been erased, and its variables are to go as soon as it has expired.
-	TakerErased   bool `protobuf:"varint,58,opt,name=taker_erased,json=takerErased,proto3" json:"taker_erased,omitempty"`
+	CopiedUntil   int64 `protobuf:"varint,57,opt,name=copied_until,json=copiedUntil,proto3" json:"copied_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2490,13 +2488,6 @@ func (x *Message) GetCopiedUntil() int64 {
 		return x.CopiedUntil
 	}
 	return 0
-}
-
-func (x *Message) GetTakerErased() bool {
-	if x != nil {
-		return x.TakerErased
-	}
-	return false
 }
 
 // TakenInput says how an instance has last taken a connector's input; see shard/messages/taken_inputs.go.
@@ -2806,7 +2797,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\x03lag\x18\x03 \x01(\x03R\x03lag\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xdf\x04\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xbc\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -2827,8 +2818,7 @@ const file_millrace_record_v1_message_proto_rawDesc = "" +
 	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\x12,\n" +
 	"\x12checked_after_loss\x18V \x01(\x04R\x10checkedAfterLoss\x12\"\n" +
 	"\rlost_by_taker\x18W \x01(\bR\vlostByTaker\x12!\n" +
-	"\fcopied_until\x189 \x01(\x03R\vcopiedUntil\x12!\n" +
-	"\ftaker_erased\x18: \x01(\bR\vtakerErasedJ\x06\b\xc8\x01\x10\xc9\x01J\x04\b8\x109\"v\n" +
+	"\fcopied_until\x189 \x01(\x03R\vcopiedUntilJ\x06\b\xc8\x01\x10\xc9\x01J\x04\b8\x109\"v\n" +
 	"\n" +
 	"TakenInput\x12\x1e\n" +
 	"\n" +

@@ -2105,18 +2105,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.TakerErased {
-		i--
-		if m.TakerErased {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.CopiedUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedUntil))
 		i--
@@ -3135,9 +3123,6 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.CopiedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedUntil))
-	}
-	if m.TakerErased {
-		n += 3
 	}
 	if m.CheckedAfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedAfterLoss))
@@ -8804,26 +8789,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 58:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TakerErased", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TakerErased = bool(v != 0)
 		case 86:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedAfterLoss", wireType)

@@ -33,9 +33,7 @@ type Erasure struct {
 	// Nobody has erased the parent: its retention is over. So the child goes only if its own is over too.
 	Expired bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The batch operation that has erased the parent, or zero.
-	Batch uint64 `protobuf:"varint,4,opt,name=batch,proto3" json:"batch,omitempty"`
-	// If set, there is no child. The parent is then only a key in the slot that sends the envelope.
-	Copies        *ErasedCopies `protobuf:"bytes,5,opt,name=copies,proto3" json:"copies,omitempty"`
+	Batch         uint64 `protobuf:"varint,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,83 +96,6 @@ func (x *Erasure) GetBatch() uint64 {
 	return 0
 }
 
-func (x *Erasure) GetCopies() *ErasedCopies {
-	if x != nil {
-		return x.Copies
-	}
-	return nil
-}
-
-// Names a message that an erased instance has received, or the signals of one name that it has thrown.
-type ErasedCopies struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Message uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
-	Signal  string                 `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
-	Thrower uint64                 `protobuf:"fixed64,3,opt,name=thrower,proto3" json:"thrower,omitempty"`
-	// The signals' origin has passed it on, and it goes from shard to shard in the order of their slots.
-	IsPassedOn    bool `protobuf:"varint,4,opt,name=is_passed_on,json=isPassedOn,proto3" json:"is_passed_on,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ErasedCopies) Reset() {
-	*x = ErasedCopies{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ErasedCopies) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ErasedCopies) ProtoMessage() {}
-
-func (x *ErasedCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ErasedCopies.ProtoReflect.Descriptor instead.
-func (*ErasedCopies) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ErasedCopies) GetMessage() uint64 {
-	if x != nil {
-		return x.Message
-	}
-	return 0
-}
-
-func (x *ErasedCopies) GetSignal() string {
-	if x != nil {
-		return x.Signal
-	}
-	return ""
-}
-
-func (x *ErasedCopies) GetThrower() uint64 {
-	if x != nil {
-		return x.Thrower
-	}
-	return 0
-}
-
-func (x *ErasedCopies) GetIsPassedOn() bool {
-	if x != nil {
-		return x.IsPassedOn
-	}
-	return false
-}
-
 // OutlastingChild tells the shard of a business id about a child that has inherited it, and whose parent may be gone.
 type OutlastingChild struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +111,7 @@ type OutlastingChild struct {
 
 func (x *OutlastingChild) Reset() {
 	*x = OutlastingChild{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +123,7 @@ func (x *OutlastingChild) String() string {
 func (*OutlastingChild) ProtoMessage() {}
 
 func (x *OutlastingChild) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +136,7 @@ func (x *OutlastingChild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutlastingChild.ProtoReflect.Descriptor instead.
 func (*OutlastingChild) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *OutlastingChild) GetChild() uint64 {
@@ -258,7 +179,7 @@ type DocumentErasure struct {
 
 func (x *DocumentErasure) Reset() {
 	*x = DocumentErasure{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +191,7 @@ func (x *DocumentErasure) String() string {
 func (*DocumentErasure) ProtoMessage() {}
 
 func (x *DocumentErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +204,7 @@ func (x *DocumentErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentErasure.ProtoReflect.Descriptor instead.
 func (*DocumentErasure) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DocumentErasure) GetInstance() uint64 {
@@ -312,7 +233,7 @@ type DocumentAttachment struct {
 
 func (x *DocumentAttachment) Reset() {
 	*x = DocumentAttachment{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +245,7 @@ func (x *DocumentAttachment) String() string {
 func (*DocumentAttachment) ProtoMessage() {}
 
 func (x *DocumentAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +258,7 @@ func (x *DocumentAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentAttachment.ProtoReflect.Descriptor instead.
 func (*DocumentAttachment) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DocumentAttachment) GetInstance() uint64 {
@@ -372,7 +293,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +305,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +318,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -469,7 +390,7 @@ type KeptID struct {
 
 func (x *KeptID) Reset() {
 	*x = KeptID{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +402,7 @@ func (x *KeptID) String() string {
 func (*KeptID) ProtoMessage() {}
 
 func (x *KeptID) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +415,7 @@ func (x *KeptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptID.ProtoReflect.Descriptor instead.
 func (*KeptID) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeptID) GetReaches() []*Reach {
@@ -583,7 +504,7 @@ type RecoveredSignal struct {
 
 func (x *RecoveredSignal) Reset() {
 	*x = RecoveredSignal{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +516,7 @@ func (x *RecoveredSignal) String() string {
 func (*RecoveredSignal) ProtoMessage() {}
 
 func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +529,7 @@ func (x *RecoveredSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredSignal.ProtoReflect.Descriptor instead.
 func (*RecoveredSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveredSignal) GetName() string {
@@ -659,7 +580,7 @@ type InstanceQuery struct {
 
 func (x *InstanceQuery) Reset() {
 	*x = InstanceQuery{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +592,7 @@ func (x *InstanceQuery) String() string {
 func (*InstanceQuery) ProtoMessage() {}
 
 func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +605,7 @@ func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceQuery.ProtoReflect.Descriptor instead.
 func (*InstanceQuery) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InstanceQuery) GetReach() *Reach {
@@ -721,7 +642,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +654,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +667,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -782,7 +703,7 @@ type FormerSettings struct {
 
 func (x *FormerSettings) Reset() {
 	*x = FormerSettings{}
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +715,7 @@ func (x *FormerSettings) String() string {
 func (*FormerSettings) ProtoMessage() {}
 
 func (x *FormerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_retention_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_retention_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +728,7 @@ func (x *FormerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerSettings.ProtoReflect.Descriptor instead.
 func (*FormerSettings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_retention_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FormerSettings) GetDedupWindow() int64 {
@@ -835,19 +756,12 @@ var File_millrace_record_v1_retention_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_retention_proto_rawDesc = "" +
 	"\n" +
-	"\"millrace/record/v1/retention.proto\x12\x12millrace.record.v1\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"\xa1\x01\n" +
+	"\"millrace/record/v1/retention.proto\x12\x12millrace.record.v1\x1a\x1fmillrace/record/v1/signal.proto\x1a\x15millrace/v1/api.proto\"g\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x14\n" +
-	"\x05batch\x18\x04 \x01(\x04R\x05batch\x128\n" +
-	"\x06copies\x18\x05 \x01(\v2 .millrace.record.v1.ErasedCopiesR\x06copies\"|\n" +
-	"\fErasedCopies\x12\x18\n" +
-	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x16\n" +
-	"\x06signal\x18\x02 \x01(\tR\x06signal\x12\x18\n" +
-	"\athrower\x18\x03 \x01(\x06R\athrower\x12 \n" +
-	"\fis_passed_on\x18\x04 \x01(\bR\n" +
-	"isPassedOn\"p\n" +
+	"\x05batch\x18\x04 \x01(\x04R\x05batch\"p\n" +
 	"\x0fOutlastingChild\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\x06R\x05child\x12\x1b\n" +
 	"\tcall_tree\x18\x02 \x01(\x06R\bcallTree\x12\x16\n" +
@@ -913,33 +827,31 @@ func file_millrace_record_v1_retention_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_retention_proto_rawDescData
 }
 
-var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_millrace_record_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_millrace_record_v1_retention_proto_goTypes = []any{
 	(*Erasure)(nil),            // 0: millrace.record.v1.Erasure
-	(*ErasedCopies)(nil),       // 1: millrace.record.v1.ErasedCopies
-	(*OutlastingChild)(nil),    // 2: millrace.record.v1.OutlastingChild
-	(*DocumentErasure)(nil),    // 3: millrace.record.v1.DocumentErasure
-	(*DocumentAttachment)(nil), // 4: millrace.record.v1.DocumentAttachment
-	(*Answer)(nil),             // 5: millrace.record.v1.Answer
-	(*KeptID)(nil),             // 6: millrace.record.v1.KeptID
-	(*RecoveredSignal)(nil),    // 7: millrace.record.v1.RecoveredSignal
-	(*InstanceQuery)(nil),      // 8: millrace.record.v1.InstanceQuery
-	(*Settings)(nil),           // 9: millrace.record.v1.Settings
-	(*FormerSettings)(nil),     // 10: millrace.record.v1.FormerSettings
-	(*Reach)(nil),              // 11: millrace.record.v1.Reach
-	(*api.Delivery)(nil),       // 12: millrace.v1.Delivery
+	(*OutlastingChild)(nil),    // 1: millrace.record.v1.OutlastingChild
+	(*DocumentErasure)(nil),    // 2: millrace.record.v1.DocumentErasure
+	(*DocumentAttachment)(nil), // 3: millrace.record.v1.DocumentAttachment
+	(*Answer)(nil),             // 4: millrace.record.v1.Answer
+	(*KeptID)(nil),             // 5: millrace.record.v1.KeptID
+	(*RecoveredSignal)(nil),    // 6: millrace.record.v1.RecoveredSignal
+	(*InstanceQuery)(nil),      // 7: millrace.record.v1.InstanceQuery
+	(*Settings)(nil),           // 8: millrace.record.v1.Settings
+	(*FormerSettings)(nil),     // 9: millrace.record.v1.FormerSettings
+	(*Reach)(nil),              // 10: millrace.record.v1.Reach
+	(*api.Delivery)(nil),       // 11: millrace.v1.Delivery
 }
 var file_millrace_record_v1_retention_proto_depIdxs = []int32{
-	1,  // 0: millrace.record.v1.Erasure.copies:type_name -> millrace.record.v1.ErasedCopies
-	11, // 1: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
-	12, // 2: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
-	11, // 3: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
-	11, // 4: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 0: millrace.record.v1.KeptID.reaches:type_name -> millrace.record.v1.Reach
+	11, // 1: millrace.record.v1.KeptID.survivors:type_name -> millrace.v1.Delivery
+	10, // 2: millrace.record.v1.RecoveredSignal.reach:type_name -> millrace.record.v1.Reach
+	10, // 3: millrace.record.v1.InstanceQuery.reach:type_name -> millrace.record.v1.Reach
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_retention_proto_init() }
@@ -954,7 +866,7 @@ func file_millrace_record_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_retention_proto_rawDesc), len(file_millrace_record_v1_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1227,8 +1227,6 @@ type Broadcast struct {
 	Charged bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
 	// Later signals of its name wait for its acks.
 	Awaited bool `protobuf:"varint,161,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// Its thrower, if that has been erased before all shards had logged the signal.
-	ErasedThrower uint64 `protobuf:"fixed64,162,opt,name=erased_thrower,json=erasedThrower,proto3" json:"erased_thrower,omitempty"`
 	// They include every instance that it has reached.
 	Reaches       []*Reach `protobuf:"bytes,38,rep,name=reaches,proto3" json:"reaches,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1389,13 +1387,6 @@ func (x *Broadcast) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
-}
-
-func (x *Broadcast) GetErasedThrower() uint64 {
-	if x != nil {
-		return x.ErasedThrower
-	}
-	return 0
 }
 
 func (x *Broadcast) GetReaches() []*Reach {
@@ -1873,7 +1864,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\x0elast_signal_at\x18\f \x01(\x03R\flastSignalAt\x12&\n" +
 	"\x0ffirst_signal_at\x18\r \x01(\x03R\rfirstSignalAt\x12,\n" +
 	"\x12last_signal_serial\x18\x0e \x01(\x04R\x10lastSignalSerial\x12!\n" +
-	"\fqueued_until\x18\x0f \x01(\x03R\vqueuedUntilJ\x04\b(\x10)J\x04\b)\x10*\"\xc3\x05\n" +
+	"\fqueued_until\x18\x0f \x01(\x03R\vqueuedUntilJ\x04\b(\x10)J\x04\b)\x10*\"\x9b\x05\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1899,8 +1890,7 @@ const file_millrace_record_v1_signal_proto_rawDesc = "" +
 	"\tunstarted\x18\x8c\x01 \x03(\x04R\tunstarted\x12(\n" +
 	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariables\x12\x19\n" +
 	"\acharged\x18\xa0\x01 \x01(\bR\acharged\x12\x19\n" +
-	"\aawaited\x18\xa1\x01 \x01(\bR\aawaited\x12&\n" +
-	"\x0eerased_thrower\x18\xa2\x01 \x01(\x06R\rerasedThrower\x123\n" +
+	"\aawaited\x18\xa1\x01 \x01(\bR\aawaited\x123\n" +
 	"\areaches\x18& \x03(\v2\x19.millrace.record.v1.ReachR\areachesJ\x04\b\a\x10\bJ\x04\b\"\x10#J\x04\b$\x10%J\x04\b%\x10&J\x04\b(\x10)\"g\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +

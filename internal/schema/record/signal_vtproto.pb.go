@@ -997,14 +997,6 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ErasedThrower != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ErasedThrower))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x91
-	}
 	if m.Awaited {
 		i--
 		if m.Awaited {
@@ -1967,9 +1959,6 @@ func (m *Broadcast) SizeVT() (n int) {
 	}
 	if m.Awaited {
 		n += 3
-	}
-	if m.ErasedThrower != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5125,16 +5114,6 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
-		case 162:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ErasedThrower", wireType)
-			}
-			m.ErasedThrower = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ErasedThrower = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

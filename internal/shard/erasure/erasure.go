@@ -36,9 +36,6 @@ type Eraser struct {
 	Starts    *starts.Table
 	Outbox    *outbox.Outbox
 	Barriers  *outbox.ReplyBarriers
-	// EraseMessage and EraseSignals receive a record.ErasedCopies; see copies.go.
-	EraseMessage func(key uint64)
-	EraseSignals func(*record.ErasedCopies)
 }
 
 func erasedKey(instance uint64) rows.Key { return rows.In(rows.TableErased).Key(instance) }
@@ -96,7 +93,6 @@ func (e *Eraser) Erase(i *instances.Instance, idsEnd int64, batch uint64, actor 
 		tombstone.Definitions = append(tombstone.Definitions, definitionRange.Key)
 		tombstone.LastVersions = append(tombstone.LastVersions, definitionRange.Through)
 	}
-	e.eraseReceived(key, i.Tail())
 	e.deleteJournal(i, idsEnd, tombstone)
 	if !swept {
 		e.ClearAuxRows(state.SweepAux, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
@@ -141,9 +137,6 @@ func (e *Eraser) ClearAuxRows(kind byte, argument []byte) (deleted int) {
 			}
 			if m := documents.ErasureFor(instance, key); m != nil && row != nil { // Documents outlive the retention.
 				e.Outbox.Follow(m)
-			}
-			if row != nil {
-				e.eraseCopiesIn(instance, key)
 			}
 			for _, child := range e.Instances.DeleteAuxRow(instance, key) {
 				e.eraseChild(instance, child)
@@ -194,10 +187,6 @@ func (e *Eraser) noteChild(parent, child uint64) {
 }
 
 func (e *Eraser) OnErasure(m *record.Erasure) {
-	if m.Copies != nil {
-		e.onErasedCopies(m.Copies)
-		return
-	}
 	switch i := e.Instances.Get(m.Child); {
 	case i == nil:
 	case m.Expired:

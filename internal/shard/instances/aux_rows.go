@@ -43,21 +43,13 @@ func (it *Table) AuxRows(instance uint64, all bool) (found []rows.Key, more bool
 	return found, more
 }
 
-// StepsIn returns the steps that one of those has, or nil unless it is a chunk.
-func (it *Table) StepsIn(key rows.Key) []byte {
-	if key[rows.KindOfAuxAt] != rows.AuxChunk {
-		return nil
-	}
-	return it.Rows.Get(key)[8:]
-}
-
 // DeleteAuxRow deletes one of those, and returns the children that it shows if it is a chunk.
 func (it *Table) DeleteAuxRow(instance uint64, key rows.Key) (children []uint64) {
 	switch key[rows.KindOfAuxAt] {
 	case rows.AuxAlias:
 		it.Rows.Delete(rows.In(rows.TableAlias).Key(keys.FromAge(key[rows.KindOfAuxAt+1:])))
 	case rows.AuxChunk:
-		children = slices.Collect(process.Children(instance, it.StepsIn(key)))
+		children = slices.Collect(process.Children(instance, it.Rows.Get(key)[8:]))
 	}
 	it.Rows.Delete(key)
 	return children

@@ -348,9 +348,6 @@ func (mb *CorrelationBuffers) ForgetMessage(key uint64) bool {
 		return true // It has been withdrawn.
 	}
 	b := mb.loadFor(key, msg)
-	if msg.TakerErased && !mb.dropVariables(b, key, msg) {
-		return true
-	}
 	if keptUntil := mb.DedupEnd(msg.PublishedAt, mb.expiryOf(b, msg, false)); keptUntil > mb.Meta.Passed {
 		mb.Sweeps.At(keptUntil, state.SweepMessage, rows.NumberValue(key)) // It was renewed or extended after this sweep was scheduled.
 		return true
@@ -362,14 +359,9 @@ func (mb *CorrelationBuffers) ForgetMessage(key uint64) bool {
 	return mb.deleteUnlessInFlight(b, key, msg)
 }
 
-// isInFlight reports whether a message may be on its way to a wait or a start.
-func (b *buffer) isInFlight(msg *record.Message) bool {
-	return b.attempting(msg) || b.StartsDue || slices.ContainsFunc(msg.Deliveries, isStarting)
-}
-
-// deleteUnlessInFlight deletes a message, and reports false instead if it is in flight.
+// deleteUnlessInFlight deletes a message, and reports false instead if it may be on its way to a wait or a start.
 func (mb *CorrelationBuffers) deleteUnlessInFlight(b *buffer, key uint64, msg *record.Message) bool {
-	if b.isInFlight(msg) {
+	if b.attempting(msg) || b.StartsDue || slices.ContainsFunc(msg.Deliveries, isStarting) {
 		return false
 	}
 	id := &record.KeptID{Key: key, Fingerprint: mb.bufferedWithID(b, msg.MessageId).GetFingerprint()}

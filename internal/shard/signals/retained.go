@@ -28,7 +28,6 @@ const (
 	retainedAtOrigin = 'o' // The shard has the name.
 	retainedForWaits = 'h' // It has subscribers.
 	retainedOfName   = 'n' // name → the size of its large signals, at its origin
-	retainedThrown   = 't' // thrower, the key of one of the first two → the shard's slots if no other has it; see erased_throwers.go
 	retainedByAge    = 'a' // serial → time, size, the key of one of the others
 )
 
@@ -36,28 +35,18 @@ func retainedOf(kind byte, name string) rows.Key {
 	return rows.In(rows.TableRetained).Kind(kind).Text(name)
 }
 
-func retainedKey(kind byte, in *record.SignalInput) rows.Key {
-	return retainedOf(kind, in.Signal.Name).Time(in.At).Number(in.Serial).Key(in.Signal.Key)
-}
-
 func ageKey(serial uint64) rows.Key {
 	return rows.In(rows.TableRetained).Kind(retainedByAge).Number(serial)
 }
 
-// add retains a signal. isShared says that other shards may do so too.
-func (rs *Retained) add(kind byte, in *record.SignalInput, isShared bool) {
+func (rs *Retained) add(kind byte, in *record.SignalInput) {
 	if rs.Meta.RetainedBytes == 0 {
 		rs.Meta.RetainedFrom = rs.Meta.Serial
 		rs.Sweeps.At(rs.Meta.Now+retainFor, state.SweepRetained, nil)
 	}
-	key := retainedKey(kind, in)
+	key := retainedOf(kind, in.Signal.Name).Time(in.At).Number(in.Serial).Key(in.Signal.Key)
 	size := int64(2*len(key) + in.SizeVT())
 	rs.Rows.Insert(key, rs.Encode(in))
-	rs.expireLater(key, size)
-	rs.noteThrown(key, in, isShared)
-}
-
-func (rs *Retained) expireLater(key rows.Key, size int64) {
 	rs.Rows.Insert(ageKey(rs.NextSerial()), append(rows.Key{}.Time(rs.Meta.Now).Number(uint64(size)), key...))
 	rs.Meta.RetainedBytes += size
 	rs.charge(key, size, 1)
