@@ -43,6 +43,7 @@ var bugScripts = []bugScript{
 	{openBug: "changes-need-every-shard", folder: "record", long: true},
 	{openBug: "catalog-outage-multiplies-wait", folder: "time", long: true},
 	{openBug: "clock-jump-stops-writes", folder: "time", long: true},
+	{openBug: "drill-promotion-stops-primary", folder: "operator", long: true},
 	{openBug: "wait-misses-input-around-step", folder: "time", long: true},
 	{openBug: "cut-cell-stops-after-step-back", folder: "time", long: true},
 	{openBug: "arbiter-in-zone-of-replica", folder: "replication", long: true},
