@@ -16,8 +16,8 @@ Status: mended
 Each node then refuses it at its next round, which begins every 5 s. No document is called missing meanwhile, and no removal of such a shard is forgotten. Copying one store's files into the other keeps all documents.
 Writes of earlier releases have left no sentinel in a shard.
 
-**Cost.** One row of about 500 bytes at most for each shard, which a commit rewrites. After a start, a node reads that row from each shard, and lists the store's sentinels once or twice more.
-The row is in backups, so a restored or promoted cluster refuses uploads on a store that lacks writes which its rows know of, until an operator adds the files that the log names.
+**Cost.** One row of about 800 bytes at most for each shard, which a commit rewrites. After a start, a node reads that row from each shard, and lists the store's sentinels once or twice more.
+The row is in backups, but a restored or promoted cluster [heeds only its own sentinels](2027-01-10-restore-refuses-live-copy.md).
 
 **Tests.** `TestAnOlderCopyIsRefusedAfterItsLastWriterHasLostItsDisk` and its neighbours in `internal/gateway/documents`, and `TestAnOlderCopyOfTheDocumentsIsRefusedWhileItsWriterIsDownOrWiped` in `e2e`, which fails with `7db3989f`.
-Two older tests need the copy to be admitted, and now silence the shard for that.
+Two older tests need the copy to be admitted, and now empty the shard's row for that.

@@ -106,7 +106,7 @@ func TestNoObjectIsCalledMissingWhileTheNodeThatWroteItIsAwayOrHasAnotherStore(t
 	requireUploads(t, api.Code_OK, nodes[0])
 	d := c.document
 	c.stop(nodes[0])
-	c.silenceShard(true)
+	c.sentinels = nil // An earlier release left none in the shard.
 	onCopy := c.restart(t, older, nodes[1:]...)
 	requireReads(t, api.Code_UNAVAILABLE, d, onCopy...)
 	c.nodes[nodes[0]] = true // It was only cut off.
@@ -165,7 +165,7 @@ func TestAWriterThatReturnsToAnOlderCopyWaitsForItsFiles(t *testing.T) {
 	requireUploads(t, api.Code_OK, nodes[0])
 	d := c.document
 	c.stop(nodes[0])
-	c.silenceShard(true)
+	c.sentinels = nil // An earlier release left none in the shard.
 	onCopy := c.restart(t, older, nodes[1:]...)
 	requireUploads(t, api.Code_OK, onCopy...)
 	writer := c.restart(t, older, nodes[0])[0]
@@ -201,6 +201,26 @@ func TestACopyWithErasedBytesIsRefusedWhileTheNodeThatRemovedThemIsDown(t *testi
 	_, _, err := nodes[0].checkStore(t.Context())
 	require.NoError(t, os.WriteFile(filepath.Join(older, regexp.MustCompile(`sentinel-[\w-]+`).FindString(err.Error())), nil, 0o600))
 	requireUploads(t, api.Code_OK, nodes...)
+}
+
+func TestARestoredClusterTakesACopyThatWasMadeDuringUploads(t *testing.T) {
+	live, dir, _ := threeNodes(t)
+	copied := copyOf(t, dir)
+	replaced, err := filepath.Glob(filepath.Join(copied, sentinelPrefix+"*"))
+	require.NoError(t, err)
+	require.Len(t, replaced, 3)
+	for _, path := range replaced {
+		require.NoError(t, os.Remove(path))
+	}
+	c := &cluster{name: "restored", store: live.store, sentinels: live.sentinels}
+	nodes := []*Service{c.node(t, copied), c.node(t, copied), c.node(t, copied)}
+	requireReads(t, api.Code_OK, live.document, nodes...)
+	requireUploads(t, api.Code_OK, nodes...)
+
+	older := copyOf(t, copied) // Its own writes count.
+	requireUploads(t, api.Code_OK, nodes[0])
+	c.stop(nodes[0])
+	requireUploads(t, api.Code_UNAVAILABLE, c.restart(t, older, nodes[1:]...)...)
 }
 
 func (c *cluster) silenceShard(isSilent bool) {

@@ -129,7 +129,7 @@ func olderCopy(writes string, lacking ...sentinel) error {
 // latestSentinel is for the commit of a change that inOwnStore has made.
 func (s *Service) latestSentinel() *api.Sentinel {
 	latest := s.sentinels.latest.Load()
-	return &api.Sentinel{Series: fmt.Sprintf("%016x", latest.series), Number: latest.number, Nonce: latest.nonce}
+	return &api.Sentinel{Series: fmt.Sprintf("%016x", latest.series), Number: latest.number, Nonce: latest.nonce, Cluster: s.Cluster()}
 }
 
 // leaveSentinel replaces the node's sentinel. For an admission it also replaces those that a crash or a newer disk has left.

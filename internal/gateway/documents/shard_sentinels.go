@@ -17,6 +17,9 @@ import (
 // An admission that no admitted node decides asks the shards beside the votes, and passes over one that is silent, so that an outage stops
 // no other shard's uploads. The node goes on asking until each has answered once, and gives up its admission if one exposes the store.
 // Until then it removes nothing for such a shard, and calls no object missing.
+//
+// The sentinels in a restored backup do not count. A copy that is made file by file during uploads has all that the backup needs,
+// and yet no sentinel of a busy node, since each is replaced before its turn comes.
 
 // A shardCheck compares the store with what some shards know.
 type shardCheck struct {
@@ -51,7 +54,9 @@ func (s *Service) checkShards(ctx context.Context, shards []uint64) (c shardChec
 			c.answered = append(c.answered, shards[i])
 		}
 		for _, known := range page.GetSentinels().GetLatest() {
-			latest, _ = api.WithSentinel(latest, known)
+			if known.Cluster == s.Cluster() {
+				latest, _ = api.WithSentinel(latest, known)
+			}
 		}
 	}
 	if len(latest) == 0 {

@@ -361,7 +361,9 @@ type Sentinel struct {
 	Series string `protobuf:"bytes,1,opt,name=series,proto3" json:"series,omitempty"`
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Tells it from one that a failed attempt has left.
-	Nonce         uint32 `protobuf:"fixed32,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint32 `protobuf:"fixed32,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The id of the writer's cluster, since a backup takes the sentinel into another.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +417,13 @@ func (x *Sentinel) GetNonce() uint32 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Sentinel) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // Sentinels has the latest that a shard knows of each of its last writers. The last writer comes first.
@@ -859,11 +868,12 @@ const file_millrace_v1_documents_proto_rawDesc = "" +
 	"\n" +
 	"\x06ATTACH\x10\x01\x12\n" +
 	"\n" +
-	"\x06COMMIT\x10\x02\"P\n" +
+	"\x06COMMIT\x10\x02\"j\n" +
 	"\bSentinel\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\tR\x06series\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\aR\x05nonce\":\n" +
+	"\x05nonce\x18\x03 \x01(\aR\x05nonce\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\":\n" +
 	"\tSentinels\x12-\n" +
 	"\x06latest\x18\x01 \x03(\v2\x15.millrace.v1.SentinelR\x06latest\"\x1d\n" +
 	"\vGetDocument\x12\x0e\n" +
