@@ -65,6 +65,8 @@ export function exactOptions(chosen: unknown, source: unknown) {
 export class Draft {
   /** exact has the values that were entered, where the form may hold them less exactly. */
   private exact: unknown = {};
+  /** splices has each addition and removal of an item, in order. */
+  private splices: { path: Path; splice: (root: unknown) => unknown }[] = [];
 
   constructor(
     private stored: unknown,
@@ -107,6 +109,7 @@ export class Draft {
     this.stored = withValue(this.stored, [name], stored);
     this.shown = withValue(this.shown, [name], shown);
     this.exact = withValue(this.exact, [name], undefined);
+    this.splices = this.splices.filter(({ path }) => path[0] !== name);
   }
 
   /** spliceList follows a list that has lost an item or gained one, so that the other items keep their values. */
@@ -122,6 +125,14 @@ export class Draft {
     this.stored = splice(this.stored);
     this.shown = splice(this.shown);
     this.exact = splice(this.exact);
+    this.splices.push({ path, splice });
+  }
+
+  /** originalList returns a list as it is in the given variables, although the lists around it may have lost or gained items. */
+  originalList(given: Variables, list: Path) {
+    const around = this.splices.filter(({ path }) => path.length < list.length);
+    const shifted = around.reduce<unknown>((root, { splice }) => splice(root), given);
+    return valueAt(shifted, list);
   }
 
   /**

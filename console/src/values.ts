@@ -115,14 +115,19 @@ export class Values {
     const giving = shown.filter(({ field }) => !field.disabled || field.defaultValue !== undefined);
     const selections = giving.filter(({ field }) => ["checklist", "taglist", "filepicker"].includes(field.type));
     let all: unknown = this.draft.result(data, pathsOf(giving), pathsOf(selections));
+    const hiddenLists: Path[] = [];
     for (const slot of this.slots) {
       const { field, path } = slot;
-      const isHiddenList = field.components && !isShown(slot) && !path.some(isItemIndex);
-      if (isHiddenList && !isSame(valueAt(all, path), valueAt(this.given, path)))
-        all = withValue(all, path, valueAt(this.given, path));
-      // A field that gives no value is empty. That is stored only if an expression can tell it from no value at all.
+      const isInside = (list: Path) => isSame(list, path.slice(0, list.length));
+      if (field.components && !isShown(slot) && !hiddenLists.some(isInside)) {
+        hiddenLists.push(path);
+        const original = this.draft.originalList(this.given, path);
+        if (!isSame(valueAt(all, path), original)) all = withValue(all, path, original);
+      }
+      // A field that has no value, or null, is empty. That is stored only if an expression can tell the difference.
       const item = path.slice(0, path.findLastIndex(isItemIndex) + 1);
-      if (this.emptyOf(slot) !== undefined && isContainer(valueAt(all, item)) && isVacant(all, path))
+      const hasNone = isVacant(all, path) || valueAt(all, path) === null;
+      if (this.emptyOf(slot) !== undefined && isContainer(valueAt(all, item)) && hasNone)
         all = withValue(all, path, this.emptyOf(slot));
     }
     this.unshown = shown.flatMap(({ path }) => {

@@ -88,6 +88,46 @@ test("a hidden checkbox is clear, and a field does not hide itself while it is f
   expect(await complete(page, programs, key)).toEqual({ first: "false", second: "false", once: "12" });
 });
 
+test("a null is as empty to expressions as its field shows it", async ({ page, programs }) => {
+  const fields = [
+    { type: "checkbox", key: "reduced", label: "Reduced" },
+    { type: "number", key: "discount", label: "Discount", validate: { required: true }, ...hiddenIf("=not(reduced)") },
+    ...["title", "name", "note"].map((key) => ({ type: "textfield", key, label: key })),
+    computed("full", "=title + name"),
+  ];
+  const key = await openTask(page, programs, "nulls", fields, '{"reduced": null, "title": null, "name": "Ada", "note": null}');
+  await expect(page.getByLabel("Discount")).toBeHidden();
+  const stored = await complete(page, programs, key);
+  expect(stored).toEqual({ reduced: "false", title: '""', name: '"Ada"', note: "null", full: '"Ada"' });
+});
+
+for (const hidden of ["Skip", "Skip all"])
+  test(`a list in a list keeps its items once "${hidden}" hides it`, async ({ page, programs }) => {
+    const list = { type: "dynamiclist", isRepeating: true, allowAddRemove: true };
+    const lines = { ...list, path: "lines", components: [{ type: "number", key: "n", label: "N" }], ...hiddenIf("=this.skip") };
+    const fields = [
+      { type: "checkbox", key: "none", label: "Skip all" },
+      { ...list, path: "orders", components: [{ type: "checkbox", key: "skip", label: "Skip" }, lines], ...hiddenIf("=none") },
+    ];
+    const orders = [[1], [2, 3], [4, 5]].map((all) => ({ skip: false, lines: all.map((n) => ({ n })) }));
+    const key = await openTask(page, programs, hidden.replace(" ", "-"), fields, JSON.stringify({ orders }));
+    // These are the first order, and then the first line of each other.
+    for (const [button, left] of [
+      [1, 4],
+      [0, 3],
+      [2, 2],
+    ] as const) {
+      await page.locator(".fjs-repeat-row-remove").nth(button).dispatchEvent("click");
+      await expect(field(page, "N")).toHaveCount(left);
+    }
+    await field(page, hidden).first().check();
+    const edited = [
+      { ...orders[1], skip: true },
+      { skip: false, lines: [{ n: 5 }] },
+    ];
+    expect(JSON.parse((await complete(page, programs, key)).orders)).toEqual(hidden === "Skip" ? edited : orders);
+  });
+
 for (const [name, shows] of Object.entries({
   text: { type: "text", text: "Approve payment of {{amount}}" },
   number: { type: "number", key: "amount", label: "Amount", readonly: true },
