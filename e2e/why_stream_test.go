@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,5 +26,13 @@ func TestWhyMissesAStreamThatHasDiedWithAJob(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
 
-	require.Contains(t, d.awaitCause(d.startAs("parcel", "", nil), "NO_WORKER").Findings[0].Text, "Workers hold 1 of this type.")
+	waiting := d.startAs("parcel", "", nil)
+	finding := d.awaitCause(waiting, "NO_WORKER").Findings[0]
+	require.Contains(t, finding.Text, "Workers hold 1 of this type.")
+	require.Contains(t, finding.Advice, "start another")
+
+	d.run("job-limits", "set", "book", "--max-active", "1")
+	await(t, "the advice names the limit, under which another worker would get nothing", func() bool {
+		return strings.Contains(d.why(waiting).Findings[0].Advice, "job-limits set")
+	})
 }

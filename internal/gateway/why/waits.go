@@ -191,9 +191,10 @@ func (q *inquiry) job(w wait) *Finding {
 	}
 	f.Advice = "`millrace queues` shows whether the workers keep up."
 	queue := q.queueOf(w)
-	if limit := q.limitOf(w); limit != nil {
+	limit := q.limitOf(w)
+	isFull := limit.GetMaxActive() > 0 && queue.GetHeld() >= uint64(limit.MaxActive)
+	if limit != nil {
 		f.say("Jobs of this type are limited to %s.", limit.InWords())
-		isFull := limit.MaxActive > 0 && queue.GetHeld() >= uint64(limit.MaxActive)
 		if isFull || limit.PerSecond > 0 {
 			f.Advice = "`millrace queues` shows how many are waiting, and `millrace job-limits set` changes the limit."
 		}
@@ -209,7 +210,9 @@ func (q *inquiry) job(w wait) *Finding {
 		// A shard forgets its workers along with its last job, so only the time in which jobs have waited is certain.
 		f.say("No worker has asked for such jobs for at least %s.", span(queue.Idle))
 		f.blame("NO_WORKER", "Start a worker for this type. `millrace queues` shows the types that workers ask for, in case it is misspelt.")
-		if queue.Held > 0 {
+		if isFull {
+			f.Advice = "The workers that hold jobs fill the limit, so another would get none. Check that they are alive. `millrace job-limits set` changes the limit."
+		} else if queue.Held > 0 {
 			f.Advice = "The workers that hold jobs have died, or have no room for more. Check them, or start another."
 		}
 	case len(queue.Workers) == 0:
