@@ -34,6 +34,11 @@ two recovering replicas had each taken the floor from the other, and no log reac
 An [independent check](runs/2027-01-10-check-of-recovery-fixes.md) found two more. The holder of a fence must keep the entries that the stopped replica had, or that one [waits for a dead peer](bugs/2027-01-10-fence-holder-removes-tail.md).
 And a follower's entry is no longer on two replicas once its leader has removed it, so a later leader may lack it.
 
+## A second wrong guess
+
+We first removed the entries at once. When a link only slows down, they reach the follower a moment later. The former leader then had the shorter log and lost the election that it began first,
+so timers behind a link of 860 ms were up to 9.1 s late instead of 8.2. `TestTwoReplicasWhoseLinkHasJustSlowedDownNeedOneElection` showed that. Now a replica removes them only once all its peers have been silent for 2 s.
+
 ## Results
 
 Six of the check's cases had shown a defect in every run, and each held in one run with the rule. The two new tests of the simulation failed without it in every run that we looked at, with `--gone`, with empty disks, and with a reboot of the survivor.
@@ -42,7 +47,7 @@ The helper `takeFloorFromC` of two older tests relied on a leader keeping such e
 
 ## What is left
 
-A leader keeps its entries if it stops between the cut and its stepping down, which takes 0.8 to 1.6 s, or if a recovering peer asks for its log in that time.
+A leader keeps its entries if it stops within 2 s of the cut, or if a recovering peer asks for its log in that time.
 If the other two then serve on and are both lost, the four bugs can still show.
 
 The rule itself opens one such case. One follower is down or behind, and the other is cut off with entries that it has stored and could not acknowledge. The leader steps down, removes them, and goes on with the first.

@@ -24,3 +24,5 @@ Another independent review checked the proof, which holds as long as a first sta
 Blank seeds then wait as they do off loopback, which ends this loss. But a real `millrace node --data DIR` still answered 503 after 12 s, and was ready within a second of the order.
 The manual promises that this line founds a cluster, so every script and test harness that starts nodes on loopback would hang. Their only remedy is to give the order at each start, which brings the loss back.
 By the proof above, no rule can keep that line working and stop the wiped seeds.
+
+An independent check found that the proof holds only while a first start on loopback needs no order. That is a choice for compatibility, so the README lists this as a loss and not as a limit.

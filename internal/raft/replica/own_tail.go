@@ -1,12 +1,17 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // The problem: a leader that is cut off logs entries which it cannot commit, and the next leader puts others in their place.
 // If an operator later lets the group go on from the first, those entries would be committed after all. They would take the keys,
 // commit numbers and catalog versions of the lost writes, ahead of the entry that records the loss.
 //
-// The rule: a replica that stops leading removes the entries that it has proposed and not committed. What is left of its log is a
+// The rule: a replica that has stopped leading, and is cut off, removes the entries that it has proposed and not committed. What is left of its log is a
 // prefix of every later leader's, which is what the repair after a loss relies on.
 //
 // Raft allows that, since a leader need not have stored an entry that it sends. Only the leader itself has counted its copy, and
@@ -56,6 +61,14 @@ func (rn *raftNode) lastBeforeOwnTail() uint64 {
 	return max(rn.tail.promised, rn.raft.BasicStatus().GetCommit(), rn.replica.recovery.AttestedIndex())
 }
 
+// cutOffAfter is longer than the silence of a link that only slows down. There the entries may have reached a peer, and a replica
+// that had removed them could not be elected again.
+const cutOffAfter = 2 * time.Second
+
+func (rn *raftNode) isCutOff() bool {
+	return !slices.ContainsFunc(rn.replica.others(), func(id uint64) bool { return rn.host.Mesh.Silence(id) < cutOffAfter })
+}
+
 // dropOwnTail is called when Raft has nothing ready. Raft keeps no copy of a stored log's end, and so sees the new one.
 func (rn *raftNode) dropOwnTail() {
 	if !rn.tail.exists || rn.leading || rn.stopped {
@@ -64,7 +77,7 @@ func (rn *raftNode) dropOwnTail() {
 	switch last := rn.lastBeforeOwnTail(); {
 	case last >= rn.appended:
 		rn.tail.exists = false
-	case rn.tail.storing == 0 && rn.replica.truncateLog(last):
+	case rn.tail.storing == 0 && rn.isCutOff() && rn.replica.truncateLog(last):
 		rn.tail.exists = false
 		rn.appended = last
 		rn.recorded.last = rn.replica.last()
