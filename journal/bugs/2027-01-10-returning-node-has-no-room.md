@@ -8,6 +8,9 @@
 fits only without the stale store, the replica deletes that and is log-only, as after damage. It does so only if the leader says that
 both other replicas are sound and have the log beyond its own.
 
+A second check found that this left out a replica that was log-only already. A node that returns while another is down is needed for the
+quorum, and fast-forwards. It then kept its stale stores for good, even once both others were sound. Now it drops them at its next attempt.
+
 **Cost.** Two fields in `Chunk`. If both other disks are then lost during the copy, the stale rows are not there to be recovered from.
 
 **Test.** `TestAStaleStoreMakesRoomForItsCopy` in the simulation.

@@ -15,7 +15,7 @@ import (
 //
 // The rule: it claims the size of the sender's store with its first chunk. If that is refused, the replica asks again once
 // that much is free, or after a back-off. If its own stale store is what is in the way, it drops that, provided that both other
-// replicas have all that it holds. It is then log-only, as after damage.
+// replicas have all that it holds. It is then log-only, as after damage, unless a fast-forward has made it so before.
 
 // floor returns what a snapshot must leave free.
 func (f *snapshotFetcher) floor() folder.Floor {
@@ -45,7 +45,8 @@ func (f *snapshotFetcher) onNoRoom(d *download, c *wire.Chunk) {
 	}
 	f.noRoom.begin(h.Runtime.Now())
 	h.noRoom.begin(h.Runtime.Now())
-	isStale := r.node != nil && !r.logOnly && !d.races && r.durable.Index > 0 && r.last().Index < c.Index
+	needsSnapshot := r.logOnly && r.leastStored() <= c.Index || r.last().Index < c.Index
+	isStale := r.node != nil && !d.races && r.durable.Index > 0 && needsSnapshot
 	fitsWithout := !d.claimed && h.Store.Space.Room(f.floor())+int64(r.vitals.RowBytes) >= f.refusedBytes
 	if isStale && fitsWithout && c.OnAllOthers && r.mayFastForward() {
 		r.logger.Warn("dropping this replica's stale store to make room for a snapshot", "bytes", r.vitals.RowBytes)

@@ -48,7 +48,11 @@ func TestADeadNodeIsReplacedBesideOneWithoutRoom(t *testing.T) {
 // The disk would hold the node's data, but not with a copy beside it.
 func TestAStaleStoreMakesRoomForItsCopy(t *testing.T) {
 	t.Parallel()
-	for name, thirdIsDown := range map[string]bool{"if both others have its rows": false, "and not otherwise": true} {
+	for name, c := range map[string]struct{ thirdIsDown, staysCrowded, drops bool }{
+		"if both others have its rows": {drops: true},
+		"and not otherwise":            {thirdIsDown: true},
+		"or once the third is back":    {thirdIsDown: true, staysCrowded: true, drops: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := copyingPlan(*firstSeed)
@@ -67,7 +71,7 @@ func TestAStaleStoreMakesRoomForItsCopy(t *testing.T) {
 				w.sleep(15 * time.Second)
 				// Copies must leave 256 MiB.
 				n.space.left = 256<<20 + 5<<20
-				if thirdIsDown {
+				if c.thirdIsDown {
 					restartThird := w.stop(record.Kill, w.nodes[1])
 					w.sleep(5 * time.Second)
 					restart()
@@ -77,13 +81,16 @@ func TestAStaleStoreMakesRoomForItsCopy(t *testing.T) {
 					restart()
 					w.sleep(10 * time.Second)
 				}
+				if c.staysCrowded {
+					w.sleep(time.Minute)
+				}
 				n.space.left = 0
 				w.awaitReady()
 				w.mustKeep(starts)
 				w.mustBeIdentical()
 			})
 			require.Empty(t, w.failures)
-			require.Equal(t, !thirdIsDown, strings.Contains(log.String(), "dropping this replica's stale store"))
+			require.Equal(t, c.drops, strings.Contains(log.String(), "dropping this replica's stale store"))
 		})
 	}
 }
