@@ -33,3 +33,13 @@ func TestTheDefaultNumberOfConnectionsAllowsForTLS(t *testing.T) {
 	require.Equal(t, 10_000, (&Config{Memory: 4 << 30}).wantedConnections(true))
 	require.Equal(t, 7000, (&Config{Memory: memory.Least, Security: Security{MaxConnections: 7000}}).wantedConnections(true))
 }
+
+func TestConnectionsAndStoresLeaveDescriptorsForEachReplica(t *testing.T) {
+	const heldByAStore, replicasPerCore = 8, 3
+	for limit, cores := range map[int]int{1024: 8, 4096: 64, 65_536: 64} {
+		c := Config{Cores: cores, Logger: slog.New(slog.DiscardHandler)}
+		s := c.fitDescriptors(limit, false)
+		forTheLog := limit - 2*s.connections - 2*s.spare - s.stores - heldByAStore*replicasPerCore*cores
+		require.Greater(t, forTheLog, limit/16, "under a limit of %d", limit)
+	}
+}

@@ -32,7 +32,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 	if err != nil {
 		return err
 	}
-	clients, err := c.listen(rules.Rules, divideDescriptors(machine.OpenFiles(), c.wantedConnections(false), true))
+	clients, err := c.listen(rules.Rules, divideDescriptors(machine.OpenFiles(), c.Cores, c.wantedConnections(false), true))
 	if err != nil {
 		return err
 	}

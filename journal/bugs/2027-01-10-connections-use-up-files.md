@@ -8,6 +8,8 @@
 
 **Fix.** The node divides the limit. Clients get at most half, which includes the sockets that wait and a file for each upload or download. An eighth is left for the log, the files being written and the peers, and the stores' caches of open files fit into the rest. The links to peers are not counted against their eighth.
 
+A second check found that the eighth did not cover the seven descriptors that each open store holds. Under a limit of 1,024, a node of eight cores ran out, and its stores failed and could not be reopened while the clients stayed. Those now come out of the stores' share. The log's segments are still not counted, and each holds one.
+
 **Cost.** The default of 10,000 connections needs a limit of 44,096, or 64,096 with documents. Under a lower one the node takes fewer, even with `--max-connections`, and warns. A large store then reopens its files more often.
 
-**Test.** `TestConnectionsAndStoresLeaveDescriptorsForTheLog` and `TestPointReadsKeepNoMoreFilesOpenThanTheNodeHasRoomFor`.
+**Test.** `TestConnectionsAndStoresLeaveDescriptorsForTheLog`, `TestConnectionsAndStoresLeaveDescriptorsForEachReplica` and `TestPointReadsKeepNoMoreFilesOpenThanTheNodeHasRoomFor`.
