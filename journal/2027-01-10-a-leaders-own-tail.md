@@ -43,7 +43,7 @@ so timers behind a link of 860 ms were up to 9.1 s late instead of 8.2. `TestTwo
 
 Six of the check's cases had shown a defect in every run, and each held in one run with the rule. The two new tests of the simulation failed without it in every run that we looked at, with `--gone`, with empty disks, and with a reboot of the survivor.
 
-The helper `takeFloorFromC` of two older tests relied on a leader keeping such entries. It now restarts that leader before it steps down.
+The function `takeFloorFromC` of two older tests relied on a leader keeping such entries. It now restarts that leader before it steps down.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # A check of the fixes to halts, wrong answers and clients
 
-An independent tester ran real nodes of `7db3989f` and of the build after `cd253587`, on a machine that was heavily loaded.
+An independent check ran real nodes of `7db3989f` and of the build after `cd253587`, on a machine that was heavily loaded.
 
 ## What was found
 

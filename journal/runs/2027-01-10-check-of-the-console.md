@@ -2,7 +2,7 @@
 
 Date: 2027-01-10
 
-The tester wrote none of 104babbe, 223cc93a, 900d8396, b1867b10 and 6c1b4e1b. Fourteen forms were filled in with Chromium, on this build and on 7db3989f, and the stored variables were compared. Three forms with dates gave no result on the release: in two, west of UTC, Complete stayed disabled.
+The check was independent of 104babbe, 223cc93a, 900d8396, b1867b10 and 6c1b4e1b. Fourteen forms were filled in with Chromium, on this build and on 7db3989f, and the stored variables were compared. Three forms with dates gave no result on the release: in two, west of UTC, Complete stayed disabled.
 
 ## Found
 
