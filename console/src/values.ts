@@ -1,9 +1,11 @@
 // A form has one set of values: the task's variables, with the fields that are on the screen laid over them. Every
 // expression is evaluated on that set, and completing stores it. What form-js holds is only the state of the inputs.
 import { buildExpressionContext, type Form } from "@bpmn-io/form-js-viewer";
+import { parseJSON } from "./api";
 import { isContainer, isEmpty, isSame, isVacant, mapLeaves, valueAt, withValue, type Draft, type Path } from "./draft";
 import { mentionedNames, type Context } from "./evaluator";
 import type { Variables } from "./replies";
+import { readNumber } from "./typed";
 
 export interface Field {
   id: string;
@@ -14,6 +16,7 @@ export interface Field {
   conditional?: { hide?: string };
   defaultValue?: unknown;
   disabled?: boolean;
+  serializeToString?: boolean;
   timeInterval?: number;
   expression?: string;
   computeOn?: string;
@@ -55,6 +58,21 @@ function expressionsIn(schema: unknown) {
     if (typeof leaf === "string") found.push(...(leaf.startsWith("=") ? [leaf] : (leaf.match(/{{.*?}}/gs) ?? [])));
   });
   return found;
+}
+
+/** inTypeOf returns a value as a field shows it, with all its digits. One that the field cannot show stays as it is. */
+function inTypeOf({ type, serializeToString }: Field, value: unknown) {
+  if (value === undefined || value === null || isContainer(value)) return value;
+  const text = typeof value === "string" ? value : JSON.stringify(value);
+  if (type === "textfield" || type === "textarea") return text;
+  if (type === "checkbox" && text === "") return false;
+  if (type !== "number") return value;
+  if (text === "") return null;
+  if (!Number.isFinite(Number(text))) return value;
+  if (serializeToString) return text;
+  if (typeof value !== "string") return value;
+  const digits = readNumber(text).value;
+  return digits && Number(digits) === Number(text) ? parseJSON(digits) : Number(text);
 }
 
 const isItemIndex = (step: string | number) => typeof step === "number";
@@ -126,9 +144,14 @@ export class Values {
       }
       // A field that has no value, or null, is empty. That is stored only if an expression can tell the difference.
       const item = path.slice(0, path.findLastIndex(isItemIndex) + 1);
-      const hasNone = isVacant(all, path) || valueAt(all, path) === null;
+      const hasNone = isVacant(all, path, true) || valueAt(all, path) === null;
       if (this.emptyOf(slot) !== undefined && isContainer(valueAt(all, item)) && hasNone)
         all = withValue(all, path, this.emptyOf(slot));
+      // Likewise, a value of the task takes on the type of its field.
+      const value = valueAt(all, path);
+      const seen = this.seenAs(slot, value);
+      if (seen !== value && (isSame(value, this.draft.storedAt(path)) || hiddenLists.some(isInside)))
+        all = withValue(all, path, seen);
     }
     this.unshown = shown.flatMap(({ path }) => {
       const [value, input] = [valueAt(all, path), valueAt(data, path)];
@@ -175,12 +198,20 @@ export class Values {
       owners.includes(owner!) && path.some((step) => names.has(String(step))) && place.every((step, n) => step === path[n]);
     const own = owner ? this.slots.filter(isOwn) : [];
     const restore = (all: unknown, slot: Slot) =>
-      withValue(all, slot.path, this.draft.storedAt(slot.path) ?? this.emptyOf(slot) ?? null);
+      withValue(all, slot.path, this.seenAs(slot, this.draft.storedAt(slot.path)) ?? this.emptyOf(slot) ?? null);
     return contextAt(own.reduce(restore, this.all), place);
   }
 
+  private isNamed(path: Path) {
+    return this.named.has(String(path.at(-1)));
+  }
+
+  private seenAs({ field, path }: Slot, value: unknown) {
+    return this.isNamed(path) ? inTypeOf(field, value) : value;
+  }
+
   private emptyOf({ field, path }: Slot) {
-    if (!this.named.has(String(path.at(-1)))) return undefined;
+    if (!this.isNamed(path)) return undefined;
     return field.components ? [] : (this.configOf(field).emptyValue ?? undefined);
   }
 

@@ -101,6 +101,38 @@ test("a null is as empty to expressions as its field shows it", async ({ page, p
   expect(stored).toEqual({ reduced: "false", title: '""', name: '"Ada"', note: "null", full: '"Ada"' });
 });
 
+test("a value of another type is to expressions what its field shows", async ({ page, programs }) => {
+  const id = "1234567890123456789";
+  const fields = [
+    ...["price", "qty", "serial", "blank", "odd", "unnamed"].map((key) => ({ type: "number", key, label: key })),
+    ...["zip", "account", "address.street"].map((key) => ({ type: "textfield", key, label: key })),
+    { type: "number", key: "fee", label: "fee", ...hiddenIf("=fee < 3") },
+    { type: "dynamiclist", path: "lines", isRepeating: true, components: [{ type: "number", key: "kg" }] },
+    computed("total", "=price * qty"),
+    computed("seen", '=[serial + 1, blank, odd, "ZIP " + zip, account, fee, sum(lines.kg), address.street]'),
+  ];
+  const texts = { price: "5", serial: id, blank: "", odd: "many", unnamed: "7", fee: "2", lines: [{ kg: "1.5" }, { kg: 2 }] };
+  const given = JSON.stringify({ ...texts, zip: 12345, address: null }).replace("{", `{"account": ${id},`);
+  const key = await openTask(page, programs, "types", fields, given);
+  await field(page, "qty").fill("5");
+  await expect(field(page, "fee")).toBeHidden();
+  expect(await complete(page, programs, key)).toEqual({
+    price: "5",
+    qty: "5",
+    total: "25",
+    serial: id,
+    blank: "null",
+    odd: '"many"',
+    unnamed: '"7"',
+    zip: '"12345"',
+    account: `"${id}"`,
+    address: '{"street":""}',
+    fee: "2",
+    lines: '[{"kg":1.5},{"kg":2}]',
+    seen: `[1234567890123456790,null,"many","ZIP 12345","${id}",2,3.5,""]`,
+  });
+});
+
 for (const hidden of ["Skip", "Skip all"])
   test(`a list in a list keeps its items once "${hidden}" hides it`, async ({ page, programs }) => {
     const list = { type: "dynamiclist", isRepeating: true, allowAddRemove: true };
