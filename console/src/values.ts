@@ -60,11 +60,13 @@ function expressionsIn(schema: unknown) {
   return found;
 }
 
-/** inTypeOf returns a value as a field shows it, with all its digits. One that the field cannot show stays as it is. */
+/**
+ * inTypeOf returns a value as a field shows it, with all its digits. One that the field cannot show stays as it is.
+ * So does a number in a text field, which many forms only display, and which the model may still compare.
+ */
 function inTypeOf({ type, serializeToString }: Field, value: unknown) {
   if (value === undefined || value === null || isContainer(value)) return value;
   const text = typeof value === "string" ? value : JSON.stringify(value);
-  if (type === "textfield" || type === "textarea") return text;
   if (type === "checkbox" && text === "") return false;
   if (type !== "number") return value;
   if (text === "") return null;

@@ -109,7 +109,7 @@ test("a value of another type is to expressions what its field shows", async ({ 
     { type: "number", key: "fee", label: "fee", ...hiddenIf("=fee < 3") },
     { type: "dynamiclist", path: "lines", isRepeating: true, components: [{ type: "number", key: "kg" }] },
     computed("total", "=price * qty"),
-    computed("seen", '=[serial + 1, blank, odd, "ZIP " + zip, account, fee, sum(lines.kg), address.street]'),
+    computed("seen", '=[serial + 1, blank, odd, "ZIP " + string(zip), account, fee, sum(lines.kg), address.street]'),
   ];
   const texts = { price: "5", serial: id, blank: "", odd: "many", unnamed: "7", fee: "2", lines: [{ kg: "1.5" }, { kg: 2 }] };
   const given = JSON.stringify({ ...texts, zip: 12345, address: null }).replace("{", `{"account": ${id},`);
@@ -124,12 +124,12 @@ test("a value of another type is to expressions what its field shows", async ({ 
     blank: "null",
     odd: '"many"',
     unnamed: '"7"',
-    zip: '"12345"',
-    account: `"${id}"`,
+    zip: "12345",
+    account: id,
     address: '{"street":""}',
     fee: "2",
     lines: '[{"kg":1.5},{"kg":2}]',
-    seen: `[1234567890123456790,null,"many","ZIP 12345","${id}",2,3.5,""]`,
+    seen: `[1234567890123456790,null,"many","ZIP 12345",${id},2,3.5,""]`,
   });
 });
 

@@ -10,4 +10,6 @@
 
 **Cost.** The release computed with the converted value, but kept the variable. Now its type changes, even if the field is hidden or read-only, or only a template names it.
 
+We first turned a number in a text field into text too. But many forms only display a number in such a field, and a later gateway on `amount > 100` would then have failed unseen. So it stays a number, and `"ZIP " + zip` needs `string()`, which the form shows at once.
+
 **Test.** "a value of another type is to expressions what its field shows" in `console/test/one-set.spec.ts`.
