@@ -306,6 +306,10 @@ func (b *Bootstrap) catchUp(host string, gossip *wire.Gossip) {
 
 func (b *Bootstrap) welcome(newcomer *record.Member, has uint64) {
 	if b.Cache.Map().MemberAt(newcomer.PeerAddress) == nil {
+		if len(b.Cache.Map().Members) == 1 && b.needsNoOther() {
+			b.Logger.Warn("a node asks to join, but this one must first be restarted with a --join that names another", "newcomer", newcomer.PeerAddress)
+			return
+		}
 		b.Admit(newcomer)
 	}
 	b.Cache.pageAfter(has, func(gossip *wire.Gossip) {
