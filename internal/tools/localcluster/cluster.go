@@ -62,6 +62,8 @@ type Cluster struct {
 	Login login.Login
 	Admin login.Flags
 
+	// isNew says that no node has run in Dir, and that the nodes have yet to found their cluster.
+	isNew     bool
 	spares    []*Node
 	authority *certs.Authority
 	// scratch lists the folders that Close removes.
@@ -79,6 +81,8 @@ func Start(cfg Config) (*Cluster, error) {
 	if err := c.layOut(cfg); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	_, err := os.Stat(c.Nodes[0].LogFile)
+	c.isNew = os.IsNotExist(err)
 	for _, n := range c.Nodes {
 		if err := n.Start(); err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -209,6 +213,10 @@ func (c *Cluster) collect(field func(*Node) string) []string {
 // as soon as one has exited.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	if c.isNew {
+		c.isNew = false
+		go c.Nodes[0].orderFounding(ctx)
+	}
 	for _, n := range c.Nodes {
 		group.Go(func() error { return n.WaitReady(ctx) })
 	}

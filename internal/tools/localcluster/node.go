@@ -249,6 +249,16 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	}
 }
 
+// orderFounding does what millrace init does, until ctx ends.
+func (n *Node) orderFounding(ctx context.Context) {
+	web := &http.Client{Timeout: 2 * time.Second, Transport: n.login.Transport(&http.Transport{DisableKeepAlives: true})}
+	for ; ctx.Err() == nil; time.Sleep(readyInterval) {
+		if resp, err := web.Post(n.login.URL(n.HTTP)+"/api/v1/cluster/founding", "application/json", nil); err == nil {
+			_ = resp.Body.Close() // Readiness shows whether it has worked.
+		}
+	}
+}
+
 // get bypasses any proxy that the environment names.
 func (n *Node) get(path string) (*http.Response, error) {
 	web := &http.Client{Timeout: 2 * time.Second, Transport: n.login.Transport(&http.Transport{DisableKeepAlives: true})}
