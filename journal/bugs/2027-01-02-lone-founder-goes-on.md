@@ -20,6 +20,6 @@ A fourth found the proof sound. Kills and losses of power at random moments of t
 **What it acknowledged, 2027-01-09.** The audit of 41c8fb7b asked whether those writes are really lost. They stay in the data folders of the nodes that stop, and [the manual](../../docs/troubleshooting.md#when-a-node-went-on-alone) now says how to save them.
 `TestWhatASplitBrainAcknowledgedCanBeBackedUpAndRestored` in `internal/testing/sim` follows those steps, and reads every acknowledged instance from the restored cluster. The engine did not change.
 
-**An attempt that lost, 2027-01-10.** The commit 00b756a3, on the branch `lost-lone-founder-goes-on`, admits no second node until the founder's flags name another.
+**An attempt that lost, 2027-01-10.** The commit 00b756a3 admits no second node until the founder's flags name another.
 On real nodes, the joiner still answered 503 after 12 s, and was ready 2 s after the founder had been restarted with the new `--join`. So growing would take a restart of the only node, and the documented way to join would hang.
 Nor does it end the loss. A machine that is set back gets its former flags back too, as from `millrace.env`, and the founder then served alone after 2 s. It helps only where the flags are kept elsewhere, and an operator who changes them there has that protection today.

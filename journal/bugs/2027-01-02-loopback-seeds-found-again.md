@@ -20,7 +20,7 @@ Another independent review checked the proof, which holds as long as a first sta
 
 **With `--restore`.** A second cluster that was founded from a backup does not stop at first contact. In another history the operator has restored that backup on purpose, and a survivor of the lost cluster reaches it. Its flags, its files and the invitation are the same, and that cluster must go on.
 
-**An attempt that lost, 2027-01-10.** The commit d67c71c3, on the branch `lost-loopback-seeds-found-again`, demands `millrace init` on loopback too, and has the tools give it for a new folder.
+**An attempt that lost, 2027-01-10.** The commit d67c71c3 demands `millrace init` on loopback too, and has the tools give it for a new folder.
 Blank seeds then wait as they do off loopback, which ends this loss. But a real `millrace node --data DIR` still answered 503 after 12 s, and was ready within a second of the order.
 The manual promises that this line founds a cluster, so every script and test harness that starts nodes on loopback would hang. Their only remedy is to give the order at each start, which brings the loss back.
 By the proof above, no rule can keep that line working and stop the wiped seeds.
