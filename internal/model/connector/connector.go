@@ -32,6 +32,8 @@ type Set struct {
 	Tasks    map[string]*Task
 	Events   []*Event
 	Findings []Finding
+	// endpoints has, by webhook id, the first webhook and the first that differs from it. Any other differs from one of them or from none.
+	endpoints map[string][]*Event
 }
 
 // A Finding is something that will not work as the author expects, with its remedy.
