@@ -81,9 +81,7 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 				t.Parallel()
 				w := simulate(t, draw(seed), logs(), (*world).storm)
 				v := w.judge()
-				if v.details != "" {
-					t.Fatalf("%s\n%s\nreplay: go test ./internal/testing/sim -run %s$ -seed %d -log -v", w.plan, v.details, name, seed)
-				}
+				requireClean(t, w, v, name, seed)
 				mu.Lock()
 				defer mu.Unlock()
 				for name, rule := range v.rules {
