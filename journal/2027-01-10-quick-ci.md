@@ -62,3 +62,8 @@ It ran at idle priority on the busy machine, without the tools, the lint and the
 - `compile-race` took 7.5 minutes of CPU time, and `compile-nodes` 10. The latter first waited for the shipped program, which it does not need.
 - The tests of `internal/shard` and `internal/process` had used 425 and 285 s, mostly on one core, and had not ended. They would have held up the second stage,
   so they and `internal/raft/recovery` now yield to it too. Spreading them over processes is the next thing to try.
+
+## The whole
+
+At `48a2538c` it took 23m56s on 32 cores, with Go's cache partly warm and about 18% of the time stolen by the host. The goal of 15 minutes is missed.
+The simulation took 22 minutes, with 18,400 s of CPU time, and the end-to-end tests 16, of which Schemathesis is the longest. The machine used about 100 GB of its 125.
