@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -106,7 +107,14 @@ func TestWhyDoesNotTakeTheNodesUptimeForAWorkersAbsence(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	key := d.startAs("pay", "", nil)
 	advance(time.Second)
-	require.Regexp(t, `for at least 1\d{3} ms`, d.awaitCause(key, "NO_WORKER").Findings[0].Text)
+	// The list of queues may still be one from before the clock moved.
+	shorter := regexp.MustCompile(`for at least \d{1,3} ms`)
+	var text string
+	await(t, "an absence of a second", func() bool {
+		text = d.awaitCause(key, "NO_WORKER").Findings[0].Text
+		return !shorter.MatchString(text)
+	})
+	require.Regexp(t, `for at least 1\d{3} ms`, text)
 }
 
 func TestWhySeesANearMissBehindAnEventBasedGateway(t *testing.T) {
