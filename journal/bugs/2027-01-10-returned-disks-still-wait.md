@@ -1,16 +1,24 @@
-# A shard can go on waiting after its disks are back
+# A shard went on waiting after its disks were back
 
-The simulation found two cases at `48a2538c`, and both are still open. Both also fail without `4d39a8a0`, which makes replicas
-that have moved wait. It is not known whether `7db3989f` has them, because its seeds take another course.
+The simulation found two cases at `48a2538c`. They have different causes, and neither loses anything.
 
-- **With a fence.** Node 3 had fenced off node 1 for a planned stop. Nodes 2 and 1 then came back on older copies, and node 1 got its own
-  disk again ten seconds later. It still counted as lost, so the catalog had no leader a minute after the last fault.
-- **With arbiters.** Nodes 4 and 5 each moved to an empty spare machine and then back to the former one, while the other three were killed or rebooted.
-  A minute after the last fault, node 2 still could not prove its disk for one shard, and node 5 could not vouch for it.
+## With a fence: the simulated operator was wrong
 
-Each shard says that it waits for `millrace recover`. The runs end there, so they do not show whether that would lose anything.
+This was seed 1000000017 of `TestSeedsWithFences`. Node 3 had fenced off node 1, and nodes 2 and 1 then came back on older copies.
+Node 1 had been cut off, so its copy lacked nothing, and it went on. Node 2 waited, because a replica with a fence is no witness.
+That is [fence-blocks-majority](2027-01-02-fence-blocks-majority.md), in which an operator vouches for the replica with the fence.
 
-**Cause.** It has not been found. The waits may be ones that the rules of recovery need, in which case the guarantees must say so.
+The simulated operator had forgotten the fence once node 3 was ready, although a fence lasts while its peer is absent.
+It put node 1's former disk back instead, which was by then a second older copy. The shard was right to wait after that.
 
-**Tests.** Seed 1000000017 of `TestSeedsWithFences` and seed 31 of `TestSeedsWithArbiters` are expected to fail. Each needs a script of its own.
-At `4998b681`, seed 1000000003 of `TestSeedsWithDocumentsAndWatchers` failed `failover-ridden-out` after two rollbacks, and may be a third case.
+The operator now remembers a fence for as long as it lasts, puts no disk back into a node whose replicas are all verified, and judges each group by itself.
+No limit, seed or rule of the verdict has changed.
+
+## With arbiters: restarts-wait-with-arbiter, which is open
+
+This was seed 31 of `TestSeedsWithArbiters`. A replica and the arbiter of one shard lost their disks, and the other two replicas were killed and restarted.
+
+**Cause.** A group with an arbiter treats each start as a recovery, so neither of the two is a witness, although its mark matches.
+Rule 4 of [pairs by default](../2027-01-10-pairs-by-default.md) is meant to end that.
+
+**Test.** `TestTwoReplicasThatRestartGoOnBesideALostOneAndALostArbiter` is expected to fail. It also shows that `millrace recover` loses nothing.

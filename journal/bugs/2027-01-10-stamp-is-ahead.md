@@ -8,6 +8,7 @@ The simulation found this at `48a2538c`, and it is still open. It is not known w
 Once the lower bound had passed those clocks too, `Interval.towards` raised it by 230 µs a second, to meet the upper one.
 That keeps writes from waiting, but it also shortens the wait that had hidden the lead. After 15 s the whole interval was 4 ms ahead.
 
-**Left to try.** Never raise a lower bound that has passed the wall clocks. Then measure what writes wait after a step back, which is what the rule is for.
+**It is the smallest case of [cluster-time-lags-clocks](2027-01-10-cluster-time-lags-clocks.md),** and is listed as that. Never raising such a lower bound would not mend it.
+That bound falls by only 333 µs a second, and meanwhile the interval would widen by 200 µs a second, for which every write waits. [Two times](../2027-01-10-two-times.md) ends it.
 
-**Test.** Seed 1000000356 of `TestSeeds` is expected to fail. It needs a script of its own, since any change to the keeper changes that run.
+**Test.** Seed 1000000356 of `TestSeeds` showed it. `TestJournalsFollowASmallStepBackOfTheClocks` is a script for it, and is expected to fail.

@@ -391,6 +391,25 @@ func TestThreeOfFourGoOnAfterTheFourthHasLostTheDiskThatGaveAFloor(t *testing.T)
 	})
 }
 
+// Without an arbiter, the marks would prove the disks of the two that have only restarted.
+func TestTwoReplicasThatRestartGoOnBesideALostOneAndALostArbiter(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	mustRecover(t, planOfThreeAndAnArbiter(1), func(w *world) {
+		starts := w.startWaiters()
+		restart := w.stopAll(record.Kill, w.nodes[:2]...)
+		w.exchangeDisks(record.Wipe, w.nodes[2:], []*inode{nil, nil})
+		restart()
+		ready = w.eventually(time.Minute, w.nodes[0].ready)
+		w.recoverGroups(anyGroup)
+		w.awaitReady()
+		w.mustKeep(starts)
+	})
+	knownissue.Expect(t, "restarts-wait-with-arbiter", "the shards wait", func(t testing.TB) {
+		require.True(t, ready, "the shards wait, although two replicas have only restarted")
+	})
+}
+
 // moveToSpareMachine gives a stopped node a machine that has a --state-dir of its own, and a copy of the data folder or none.
 func moveToSpareMachine(n *node, ontoCopy bool) (moveBack func()) {
 	former := n.disk.clone()

@@ -362,8 +362,11 @@ func (n *node) attendUntilSound() {
 		}
 		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
 		peers := w.groupPeers(n)
-		if slices.ContainsFunc(peers, (*node).mayBeNoWitness) && !slices.ContainsFunc(peers, func(p *node) bool { return p.spoiled }) {
-			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand && w.anyIsNoWitness(r.Wait.Nodes, r.Group) })
+		if slices.ContainsFunc(peers, (*node).mayBeNoWitness) {
+			n.endWaits(func(r replica.Status) bool {
+				isBad := func(p *node) bool { return p.spoiled && !p.caughtUp[r.Group] }
+				return r.Wait.AtHand && w.anyIsNoWitness(r.Wait.Nodes, r.Group) && !slices.ContainsFunc(peers, isBad)
+			})
 		}
 	}
 }
@@ -470,7 +473,8 @@ func (n *node) watchRecovery() {
 		}
 		if p := n.process; n.mayBeNoWitness() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoiled }) && n.ready() && p == n.process {
 			n.rebooted = false
-			n.stoppedWithFences = nil
+			// A fence stays for as long as the peer that it is against is absent.
+			n.stoppedWithFences = slices.Clone(n.fences)
 		}
 	}
 }

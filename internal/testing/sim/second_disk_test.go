@@ -308,7 +308,9 @@ func TestSeedsWithFences(t *testing.T) {
 				v = w.withRebootsAfterOutages().judge()
 				t.Log("timers held to their deadline:", v.rules["timer-within-5s"].Cases)
 			}
-			requireClean(t, w, v, "TestSeedsWithFences", seed)
+			if v.details != "" {
+				t.Fatalf("%s\n%s\nreplay: go test ./internal/testing/sim -run 'TestSeedsWithFences$' -seed %d -log -v", p, v.details, seed)
+			}
 		})
 	}
 }

@@ -81,7 +81,9 @@ func runSeeds(t *testing.T, draw func(seed uint64) plan, count uint64) {
 				t.Parallel()
 				w := simulate(t, draw(seed), logs(), (*world).storm)
 				v := w.judge()
-				requireClean(t, w, v, name, seed)
+				if v.details != "" {
+					t.Fatalf("%s\n%s\nreplay: go test ./internal/testing/sim -run %s$ -seed %d -log -v", w.plan, v.details, name, seed)
+				}
 				mu.Lock()
 				defer mu.Unlock()
 				for name, rule := range v.rules {

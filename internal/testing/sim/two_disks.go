@@ -52,8 +52,10 @@ func (w *world) spoilTwoDisks() {
 		// For the shards in which the second node has gone on, its former disk is an older copy by now. Putting
 		// that back while the first still lacks one of those would lose two disks for good.
 		w.eventually(time.Minute, first.hasCaughtUpOrWaits)
-		w.putBack(second, sound)
-		second.hasDiskBack = true
+		if !second.hasLostNothing() {
+			w.putBack(second, sound)
+			second.hasDiskBack = true
+		}
 	}
 	second.awaitsDisk = false
 	for _, n := range pair {
@@ -110,6 +112,12 @@ func (n *node) hasCaughtUpOrWaits() bool {
 	return ok && !slices.ContainsFunc(health.Replicas, func(r replica.Status) bool {
 		return !r.Verified && !r.Wait.Answered && !n.world.isStranded(r.Group)
 	})
+}
+
+// hasLostNothing reports whether a running node has replicas, which are all verified. No wait is for its former disk then.
+func (n *node) hasLostNothing() bool {
+	health, _ := n.health()
+	return len(health.Replicas) > 0 && !slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return !r.Verified })
 }
 
 // isStranded reports whether some replica of a group says that it needs an operator, or that it has only the end of the

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
@@ -222,4 +223,19 @@ func TestAMachineThatRebootsWithoutTheCatalogStopsNoTimerStartEvent(t *testing.T
 		restart()
 	})
 	require.Empty(t, w.failures)
+}
+
+func TestJournalsFollowASmallStepBackOfTheClocks(t *testing.T) {
+	t.Parallel()
+	var ahead time.Duration
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		all := site{w, w.nodes}
+		all.stepClocks(-50 * time.Millisecond)
+		w.sleep(20 * time.Second)
+		started := w.eventsOf(uint64(w.insist(w.waiter()).Key), record.InstanceStarted)
+		ahead = started[0].Time.UTC().Sub(all.wall())
+	})
+	knownissue.Expect(t, "cluster-time-lags-clocks", "the journal is ahead", func(t testing.TB) {
+		require.LessOrEqual(t, ahead, 2*maxSkew, "the journal is ahead of every clock")
+	})
 }
