@@ -40,5 +40,5 @@ func (c Conditions) Judge(ticket *Ticket, isNewStart bool) Refusal {
 	ticket.InDoubt = !isNewStart
 	ticket.Reserves = isNewStart && ticket.Flow.Class == Start
 	ticket.DiskBehind = c.CheckpointsBehind || c.CompactionsBehind
-	return ""
+	return Refusal{}
 }

@@ -159,21 +159,3 @@ type Pace struct {
 	// RequestsBehind says that requests to running instances have lately had to wait long, although they would fit by themselves.
 	RequestsBehind bool
 }
-
-// A Refusal says why a command is not taken. It completes a sentence about the shard, and is empty if it is taken.
-type Refusal string
-
-// The refusals.
-const (
-	QueueFull      Refusal = "its queue for such requests is full"
-	TimersLate     Refusal = "the timers of this process are running late"
-	TimersCrowded  Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
-	CyclesFull     Refusal = "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"
-	Throttled      Refusal = "the instances of this process throw signals faster than they can be delivered"
-	CallsWaiting   Refusal = "the instances that this process has already called, or started by signals, are waiting for room"
-	FollowerBehind Refusal = "one of its replicas is on a machine that is not keeping up"
-	DiskBehind     Refusal = "its disk is not keeping up"
-	DiskFull       Refusal = "its disk is nearly full"
-	TimeAhead      Refusal = "its time is ahead of the cluster's, and it takes no writes until that has caught up"
-	OverShare      Refusal = "this process brings more work than the shard can do in time"
-)

@@ -42,14 +42,14 @@ func (s *shedding) mayGrow() bool { return s.reason != CallsWaiting && s.reason 
 // Judge says why a start is not to be sent to a shard, or is empty.
 func (s *Shedder) Judge(shard, process uint64, now time.Duration) Refusal {
 	if now >= time.Duration(s.until.Load()) {
-		return ""
+		return Refusal{}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	state := s.shedding[shedKey{shard, process}]
 	switch {
 	case state == nil || state.isOver(now):
-		return ""
+		return Refusal{}
 	case now < state.resumeAt:
 		return state.reason
 	case now > state.grownAt && state.mayGrow():
@@ -61,7 +61,7 @@ func (s *Shedder) Judge(shard, process uint64, now time.Duration) Refusal {
 		return state.reason
 	}
 	state.credit--
-	return ""
+	return Refusal{}
 }
 
 // Refused notes that a shard has refused a start, in a cluster of so many nodes. The refusals of one batch count as one, or a

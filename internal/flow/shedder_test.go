@@ -10,7 +10,7 @@ import (
 
 func passed(s *Shedder, shard uint64, now time.Duration) (n int) {
 	for range 1000 {
-		if s.Judge(shard, 7, now) == "" {
+		if !s.Judge(shard, 7, now).Refuses() {
 			n++
 		}
 	}
@@ -21,13 +21,13 @@ func TestShedderFollowsAShardsRefusals(t *testing.T) {
 	s := new(Shedder)
 	now := time.Minute
 	for range 500 {
-		s.Refused(1, 7, "busy", 1, now)
+		s.Refused(1, 7, OverShare, 1, now)
 	}
 	require.Greater(t, passed(s, 1, now), 490, "one batch of refusals counts as one")
 
 	for range 100 {
 		now += Tick
-		s.Refused(1, 7, "busy", 1, now)
+		s.Refused(1, 7, OverShare, 1, now)
 	}
 	now += 3 * shedPausePerNode / 2
 	require.InDelta(t, 1000*minShedShare, passed(s, 1, now), 2, "a few always get through, to find out")
@@ -51,10 +51,10 @@ func offerThroughShedders(nodes int, capacity func(time.Duration) float64) (used
 		room += capacity(now) / offered
 		credit = min(credit+capacity(now)/offered, capacity(now)/2)
 		if s := refusedAt[i-answerAfter]; s != nil {
-			s.Refused(1, 7, "busy", nodes, now)
+			s.Refused(1, 7, OverShare, nodes, now)
 		}
 		switch s := &shedders[random.IntN(nodes)]; {
-		case s.Judge(1, 7, now) != "":
+		case s.Judge(1, 7, now).Refuses():
 		case credit >= 1:
 			credit--
 			taken++

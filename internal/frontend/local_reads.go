@@ -54,7 +54,7 @@ func (r *localReads) run(flow, bytes int, answer func() *api.Response, done func
 			return cost, true
 		},
 		Drop: func(fair.Reason) {
-			done(RefuseForNow(false, api.Code_RESOURCE_EXHAUSTED, "this node has too many reads like this one under way"))
+			done(api.NoRoomForRead(api.Reason_NODE_FULL, "this node has too many reads like this one under way"))
 		},
 	}
 	r.loop.Post(func() { r.queue.Add(flow, task) })

@@ -132,12 +132,12 @@ func (p *possibleRepeat) lookedUp(to router.Address, refusal, found *api.Respons
 //
 // A look-up that finds nothing makes the refusal final, as a reply of DONE would. Each earlier attempt had ended, or named a
 // term that was over. The look-up is a linearizable read that begins later, so it sees each of them that will ever be committed.
-func (c *call) resolveInDoubt(reason string) {
+func (c *call) resolveInDoubt(refusal api.Refusal) {
 	lookUp := lookUpOf(c.Body, c.processID, c.Deadline)
-	lookUp.OnFailure = func(router.Failure) { c.queueForRetry(reason) }
+	lookUp.OnFailure = func(router.Failure) { c.queueForRetry(refusal) }
 	lookUp.OnAnswer = func(reply *wire.Reply) {
 		if reply.Response.Code == api.Code_NOT_FOUND {
-			c.finish(c.refused(reason))
+			c.finish(c.refused(refusal))
 		} else {
 			c.StaysStart = false
 			c.attempt()

@@ -11,8 +11,8 @@ import (
 const tooSlow = "this node is not keeping up with its requests, and another may have room"
 
 var (
-	writeForSlowNode = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, tooSlow)
-	readForSlowNode  = api.Failure(api.Code_RESOURCE_EXHAUSTED, tooSlow+"; try again later")
+	writeForSlowNode = api.NoRoomForWrite(api.Reason_NODE_BEHIND, tooSlow)
+	readForSlowNode  = api.NoRoomForRead(api.Reason_NODE_BEHIND, tooSlow)
 )
 
 // WithIntake returns a backend that refuses what an Intake does, before any check. Polls wait on purpose, and always pass.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -58,7 +59,7 @@ func sourceOf(ctx context.Context, req *api.Request) source {
 	return source{api.Actor(ctx), req.Tenant, req.Operation(), req.GetStart().GetProcessId(), req.GetStart().GetDefinitionKey()}
 }
 
-var crowded = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this process is over its share, and this node keeps its time for the instances that are running")
+var crowded = api.NoRoomForWrite(api.Reason_OVER_SHARE, "this process is over its share, and this node keeps its time for the instances that are running")
 
 // WithLoadShedder returns a backend for the protocols that make one call for each request. busy says whether the node is short of CPU time.
 func WithLoadShedder(next api.Backend, cores int, busy func() bool) api.Backend {
@@ -83,16 +84,16 @@ func (d *loadShedder) Submit(ctx context.Context, req *api.Request, done func(*a
 		if response.Code != api.Code_RESOURCE_EXHAUSTED {
 			d.answered.Add(1)
 		} else {
-			d.refused(hash)
+			d.refused(hash, response.Reason)
 		}
 		done(response)
 	})
 }
 
 // refused is given zero for a request that is no start.
-func (d *loadShedder) refused(hash uint64) {
+func (d *loadShedder) refused(hash uint64, reason api.Reason) {
 	d.taken.Add(-1)
-	if hash != 0 {
+	if hash != 0 && flow.IsOfProcess(reason) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		*d.slotOf(hash) = heldSource{hash, time.Since(d.opened) + heldBackFor}

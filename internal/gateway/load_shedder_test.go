@@ -15,12 +15,13 @@ import (
 // A backlog refuses starts while it is told to, and keeps all other requests waiting.
 type backlog struct {
 	refusing, busy bool
+	reason         api.Reason
 	waiting        []func(*api.Response)
 	loadShedder    api.Backend
 }
 
 func newBacklog() *backlog {
-	b := &backlog{busy: true}
+	b := &backlog{busy: true, reason: api.Reason_OVER_SHARE}
 	b.loadShedder = WithLoadShedder(b, 1, func() bool { return b.busy })
 	return b
 }
@@ -30,7 +31,7 @@ func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Res
 	case req.GetStart() == nil:
 		b.waiting = append(b.waiting, done)
 	case b.refusing:
-		done(api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "the shard is full"))
+		done(api.NoRoomForWrite(b.reason, "the shard is full"))
 	default:
 		done(new(api.Response))
 	}
@@ -80,6 +81,17 @@ func TestOnlyStartsThatWereRefusedGiveWayToABacklog(t *testing.T) {
 		b.add(mostRoom, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: new(api.ActivateJobs)}})
 		require.False(t, b.turnsAway(flooding), "polls are no backlog")
 	})
+}
+
+func TestARefusalThatSaysNothingOfTheLoadHoldsNoStartBack(t *testing.T) {
+	for _, reason := range []api.Reason{api.Reason_OVER_QUOTA, api.Reason_QUOTA_UNKNOWN, api.Reason_TIMERS_CROWDED} {
+		b := newBacklog()
+		b.add(mostRoom, message)
+		b.refusing = true
+		b.reason = reason
+		b.turnsAway(flooding)
+		require.False(t, b.turnsAway(flooding), reason)
+	}
 }
 
 func TestStartsAreHeldBackOnlyWhileTheNodeIsBusy(t *testing.T) {

@@ -12,7 +12,7 @@ const RequestCopies = 2
 
 // NoMemory is the refusal of a request for which the node's memory budget has no room.
 func NoMemory() *api.Response {
-	return api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this node has no memory for more requests")
+	return api.NoRoomForWrite(api.Reason_NODE_FULL, "this node has no memory for more requests")
 }
 
 // OneDeploymentAtATime returns a backend that lets engine parse only one deployment at a time. The

@@ -23,6 +23,7 @@ type metrics struct {
 	// cost more than recording in it.
 	seconds    map[string]prometheus.Observer
 	failures   *prometheus.CounterVec
+	refusals   *prometheus.CounterVec
 	rejections prometheus.Counter
 	// surveyed counts the failures that the engine reports in /api/v1/cluster.
 	surveyed *survey.Failures
@@ -44,6 +45,9 @@ func newMetrics(rest prometheus.Collector, surveyed *survey.Failures) *metrics {
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "millrace_request_failures_total", Help: "Requests that were refused, or whose outcome is unknown, except those that cannot be decoded or lack the role for their route.",
 		}, []string{"operation", "code"}),
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "millrace_request_refusals_total", Help: "Requests that got RESOURCE_EXHAUSTED, by what there was no room for.",
+		}, []string{"operation", "reason"}),
 		rejections: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "millrace_rejected_tokens_total", Help: "Calls with a token that was unknown, expired or could not be checked.",
 		}),
@@ -54,7 +58,12 @@ func newMetrics(rest prometheus.Collector, surveyed *survey.Failures) *metrics {
 			m.failures.WithLabelValues(operation, code.String())
 		}
 	}
-	m.registry.MustRegister(seconds, m.failures, m.rejections, rest,
+	for reason := range api.Reason_name {
+		if reason := api.Reason(reason); reason != api.Reason_NO_REASON {
+			m.refusals.WithLabelValues("start", reason.String())
+		}
+	}
+	m.registry.MustRegister(seconds, m.failures, m.refusals, m.rejections, rest,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
@@ -80,6 +89,9 @@ func (m *measured) Submit(ctx context.Context, req *api.Request, done func(*api.
 		if response.Code != api.Code_OK {
 			m.failures.WithLabelValues(operation, response.Code.String()).Inc()
 			m.surveyed.Note(response.Code)
+		}
+		if response.Code == api.Code_RESOURCE_EXHAUSTED {
+			m.refusals.WithLabelValues(operation, response.Reason.String()).Inc()
 		}
 		done(response)
 	})

@@ -40,7 +40,7 @@ func (s *Service) Follow(ctx context.Context, link string) *api.Response {
 	}
 	defer s.unauthenticated.Add(-1)
 	if s.unauthenticated.Add(1) > maxUnauthenticated {
-		return api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this node is looking up too many links")
+		return api.NoRoomForWrite(api.Reason_NODE_FULL, "this node is looking up too many links")
 	}
 	switch response := s.Find(api.AsNode(context.WithoutCancel(ctx)), claim[1], claim[2], ""); response.Code {
 	case api.Code_OK:

@@ -126,13 +126,13 @@ func (w spoolWriter) Write(data []byte) (int, error) {
 	if disk := w.service.spooled.disk; disk != nil {
 		claim, err := disk.Claim(int64(len(data)), folder.Spare)
 		if err != nil {
-			w.refusal = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this node's disk has too little free space for the upload")
+			w.refusal = api.NoRoomForWrite(api.Reason_DISK_FULL, "this node's disk has too little free space for the upload")
 			return 0, err
 		}
 		defer claim.Release()
 	}
 	if !w.service.spooled.take(w.tenant, int64(len(data)), filesPerNode*w.service.MaxBytes) {
-		w.refusal = api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, "this tenant has too many uploads under way at this node")
+		w.refusal = api.NoRoomForWrite(api.Reason_NODE_FULL, "this tenant has too many uploads under way at this node")
 		return 0, io.ErrShortWrite
 	}
 	w.size += int64(len(data))

@@ -6,16 +6,11 @@ import (
 	"strings"
 )
 
-// OverQuota is part of every refusal that a quota causes.
-const OverQuota = "has used up its quota of"
-
 // MaxQuotaRate bounds the starts and the milliseconds of searching that a quota allows in a second.
 const MaxQuotaRate = 1_000_000_000
 
 // IsOverQuota reports whether a response, which may be nil, is a refusal that a quota has caused.
-func (r *Response) IsOverQuota() bool {
-	return r.GetCode() == Code_RESOURCE_EXHAUSTED && strings.Contains(r.Detail, OverQuota)
-}
+func (r *Response) IsOverQuota() bool { return r.GetReason() == Reason_OVER_QUOTA }
 
 // LimitsNothing reports whether q is as good as no quota.
 func (q *Quota) LimitsNothing() bool {

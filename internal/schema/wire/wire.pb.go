@@ -651,8 +651,9 @@ type Reply struct {
 	Term   uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
 	// With a NOT_LEADER for a PING: the replica has been out of touch with a majority of its group for some seconds.
 	Alone bool `protobuf:"varint,16,opt,name=alone,proto3" json:"alone,omitempty"`
-	// Why the group is OVERLOADED.
-	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Why the group is OVERLOADED, and the words for the caller.
+	Reason api.Reason `protobuf:"varint,34,opt,name=reason,proto3,enum=millrace.v1.Reason" json:"reason,omitempty"`
+	Detail string     `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Answers a LEASE: the shard has more jobs of the type. Answers a GATHER: the page has ended at a limit of items.
 	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
 	// The definition that the shard needs.
@@ -763,9 +764,16 @@ func (x *Reply) GetAlone() bool {
 	return false
 }
 
-func (x *Reply) GetReason() string {
+func (x *Reply) GetReason() api.Reason {
 	if x != nil {
 		return x.Reason
+	}
+	return api.Reason(0)
+}
+
+func (x *Reply) GetDetail() string {
+	if x != nil {
+		return x.Detail
 	}
 	return ""
 }
@@ -3694,7 +3702,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06QUOTAS\x10\x8e\x01\"7\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06unseen\x18\x01 \x03(\x04R\x06unseen\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\xed\x06\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended\"\x9a\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -3703,8 +3711,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\t \x01(\x04R\x04term\x12\x14\n" +
-	"\x05alone\x18\x10 \x01(\bR\x05alone\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
+	"\x05alone\x18\x10 \x01(\bR\x05alone\x12+\n" +
+	"\x06reason\x18\" \x01(\x0e2\x13.millrace.v1.ReasonR\x06reason\x12\x16\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +
 	" \x01(\x04R\x05model\x12E\n" +
@@ -4073,60 +4082,62 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Arbitration_Note)(nil),      // 38: millrace.wire.v1.Arbitration.Note
 	(*Arbitration_Testimony)(nil), // 39: millrace.wire.v1.Arbitration.Testimony
 	(*api.Response)(nil),          // 40: millrace.v1.Response
-	(*record.ControlEntry)(nil),   // 41: millrace.record.v1.ControlEntry
-	(*record.Ack)(nil),            // 42: millrace.record.v1.Ack
-	(*api.ActivateJobs)(nil),      // 43: millrace.v1.ActivateJobs
-	(*api.Request)(nil),           // 44: millrace.v1.Request
-	(*record.Change)(nil),         // 45: millrace.record.v1.Change
-	(*record.Member)(nil),         // 46: millrace.record.v1.Member
-	(*api.Activity)(nil),          // 47: millrace.v1.Activity
-	(*api.JobQueue)(nil),          // 48: millrace.v1.JobQueue
-	(*api.StoreCheck)(nil),        // 49: millrace.v1.StoreCheck
+	(api.Reason)(0),               // 41: millrace.v1.Reason
+	(*record.ControlEntry)(nil),   // 42: millrace.record.v1.ControlEntry
+	(*record.Ack)(nil),            // 43: millrace.record.v1.Ack
+	(*api.ActivateJobs)(nil),      // 44: millrace.v1.ActivateJobs
+	(*api.Request)(nil),           // 45: millrace.v1.Request
+	(*record.Change)(nil),         // 46: millrace.record.v1.Change
+	(*record.Member)(nil),         // 47: millrace.record.v1.Member
+	(*api.Activity)(nil),          // 48: millrace.v1.Activity
+	(*api.JobQueue)(nil),          // 49: millrace.v1.JobQueue
+	(*api.StoreCheck)(nil),        // 50: millrace.v1.StoreCheck
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
 	40, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	41, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	42, // 4: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
-	8,  // 5: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
-	15, // 6: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
-	18, // 7: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
-	13, // 8: millrace.wire.v1.Reply.quotas:type_name -> millrace.wire.v1.QuotaAnswer
-	11, // 9: millrace.wire.v1.QuotaReports.tenants:type_name -> millrace.wire.v1.QuotaReport
-	12, // 10: millrace.wire.v1.QuotaReport.starts:type_name -> millrace.wire.v1.QuotaTrade
-	12, // 11: millrace.wire.v1.QuotaReport.search_millis:type_name -> millrace.wire.v1.QuotaTrade
-	14, // 12: millrace.wire.v1.QuotaAnswer.starts:type_name -> millrace.wire.v1.QuotaLoan
-	14, // 13: millrace.wire.v1.QuotaAnswer.search_millis:type_name -> millrace.wire.v1.QuotaLoan
-	43, // 14: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	17, // 15: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
-	37, // 16: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
-	2,  // 17: millrace.wire.v1.Succession.step:type_name -> millrace.wire.v1.Succession.Step
-	19, // 18: millrace.wire.v1.Succession.passed:type_name -> millrace.wire.v1.PassedLeases
-	44, // 19: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
-	3,  // 20: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	4,  // 21: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
-	38, // 22: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
-	39, // 23: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
-	26, // 24: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	5,  // 25: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	45, // 26: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	6,  // 27: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	46, // 28: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	29, // 29: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	46, // 30: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
-	32, // 31: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	36, // 32: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	47, // 33: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	48, // 34: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	35, // 35: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	49, // 36: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
-	38, // 37: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	41, // 3: millrace.wire.v1.Reply.reason:type_name -> millrace.v1.Reason
+	42, // 4: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	43, // 5: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
+	8,  // 6: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
+	15, // 7: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
+	18, // 8: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
+	13, // 9: millrace.wire.v1.Reply.quotas:type_name -> millrace.wire.v1.QuotaAnswer
+	11, // 10: millrace.wire.v1.QuotaReports.tenants:type_name -> millrace.wire.v1.QuotaReport
+	12, // 11: millrace.wire.v1.QuotaReport.starts:type_name -> millrace.wire.v1.QuotaTrade
+	12, // 12: millrace.wire.v1.QuotaReport.search_millis:type_name -> millrace.wire.v1.QuotaTrade
+	14, // 13: millrace.wire.v1.QuotaAnswer.starts:type_name -> millrace.wire.v1.QuotaLoan
+	14, // 14: millrace.wire.v1.QuotaAnswer.search_millis:type_name -> millrace.wire.v1.QuotaLoan
+	44, // 15: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	17, // 16: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
+	37, // 17: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	2,  // 18: millrace.wire.v1.Succession.step:type_name -> millrace.wire.v1.Succession.Step
+	19, // 19: millrace.wire.v1.Succession.passed:type_name -> millrace.wire.v1.PassedLeases
+	45, // 20: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	3,  // 21: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	4,  // 22: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
+	38, // 23: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
+	39, // 24: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
+	26, // 25: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	5,  // 26: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	46, // 27: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	6,  // 28: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	47, // 29: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	29, // 30: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	47, // 31: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
+	32, // 32: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	36, // 33: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	48, // 34: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	49, // 35: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	35, // 36: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
+	50, // 37: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
+	38, // 38: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }

@@ -213,12 +213,12 @@ func (mb *CorrelationBuffers) Publish(cmd *record.Command, op *api.Publish) stat
 	}
 	if consumer := b.congestedConsumer(); consumer != nil {
 		mb.noteRefusal(b)
-		return state.Refuse(api.Code_RESOURCE_EXHAUSTED,
+		return state.NoRoom(api.Reason_RECEIVER_BEHIND,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", MaxDelayedAcks, consumer.ProcessId)
 	}
 	if consumer := mb.overdueConsumer(b, op.TimeToLive); consumer != nil {
 		mb.noteRefusal(b)
-		return state.Refuse(api.Code_RESOURCE_EXHAUSTED,
+		return state.NoRoom(api.Reason_RECEIVER_BEHIND,
 			"process %q is %d messages of this name and correlation key behind, and would not reach this one within its time to live; "+
 				"nothing was stored, try again later", consumer.ProcessId, b.acknowledgedInLine(consumer))
 	}
@@ -249,7 +249,7 @@ func (mb *CorrelationBuffers) cannotTime(op *api.Publish) bool {
 
 func (mb *CorrelationBuffers) refuseForTime(b *buffer) state.Result {
 	mb.noteRefusal(b)
-	return state.Refuse(api.Code_RESOURCE_EXHAUSTED,
+	return state.NoRoom(api.Reason_TIME_AHEAD,
 		"this shard's clocks have jumped ahead, and a time to live cannot be set until the catalog says whether they are right; try again later")
 }
 

@@ -314,6 +314,6 @@ func unlessNegligible(cost int64) int64 {
 
 // refuseSignal is the refusal of a signal for overload, after its request id has been looked for.
 func refuseSignal(format string, args ...any) state.Result {
-	refusal := api.NoEarlierAttempt(api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, format, args...))
-	return state.Result{Code: refusal.Code, Detail: refusal.Detail}
+	refusal := api.NoEarlierAttempt(api.NoRoomForWrite(api.Reason_SIGNALS_BEHIND, format, args...))
+	return state.Result{Code: refusal.Code, Reason: refusal.Reason, Detail: refusal.Detail}
 }

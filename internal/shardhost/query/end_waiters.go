@@ -51,7 +51,7 @@ func (e *endWaiters) watch(req *api.Request, reply replica.Reply) *api.Response 
 
 func (e *endWaiters) enqueue(key uint64, await *api.Await, req *api.Request, reply replica.Reply) {
 	if e.count >= maxReaders {
-		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many callers wait for its instances"})
+		reply(wire.Overloaded(api.Refusal{Reason: api.Reason_QUEUE_FULL, Words: "too many callers wait for its instances"}))
 		return
 	}
 	e.waiting[key] = append(e.waiting[key], endWaiter{req, reply, e.Runtime.Now() + min(readerWait, time.Duration(await.Timeout)*time.Millisecond)})

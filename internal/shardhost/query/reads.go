@@ -316,7 +316,7 @@ func replyToDropped(why fair.Reason) *wire.Reply {
 	if why == fair.Closed {
 		return &wire.Reply{Status: wire.Reply_NOT_LEADER}
 	}
-	return &wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many reads like this one are under way"}
+	return wire.Overloaded(api.Refusal{Reason: api.Reason_QUEUE_FULL, Words: "too many reads like this one are under way"})
 }
 
 // overdue returns a function that reports whether a slice that begins now has taken long enough.

@@ -43,7 +43,7 @@ func (r *versionWaiters) read(req *api.Request, reply replica.Reply) *api.Respon
 	case len(r.waiting) < maxReaders:
 		r.waiting = append(r.waiting, versionWaiter{req, reply, r.Runtime.Now()})
 	default:
-		reply(&wire.Reply{Status: wire.Reply_OVERLOADED, Reason: "too many readers wait for a version"})
+		reply(wire.Overloaded(api.Refusal{Reason: api.Reason_QUEUE_FULL, Words: "too many readers wait for a version"}))
 	}
 	return nil
 }

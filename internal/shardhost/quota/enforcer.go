@@ -26,7 +26,7 @@ const (
 	countEvery = 5 * time.Second
 )
 
-const stillCounting flow.Refusal = "it is still counting the tenant's stored bytes"
+var stillCounting = flow.Refusal{Reason: api.Reason_QUOTA_UNKNOWN, Words: "it is still counting the tenant's stored bytes"}
 
 // An Enforcer belongs to one replica's apply loop, except for AdmitStart.
 type Enforcer struct {
@@ -130,10 +130,11 @@ func (e *Enforcer) newAccount(t *api.Tenant) *account {
 		a.starts = newBucket(q.StartsPerSecond, e.share(), startBurst, extraStarts)
 		a.searches = newBucket(q.SearchMillisPerSecond, e.share(), searchBurst, 0)
 		refusal := func(part *api.Quota) flow.Refusal {
-			return flow.Refusal(fmt.Sprintf("tenant %q %s %s", t.Id, api.OverQuota, part.InWords()))
+			return flow.Refusal{Reason: api.Reason_OVER_QUOTA, Words: fmt.Sprintf("tenant %q has used up its quota of %s", t.Id, part.InWords())}
 		}
 		a.tooManyStarts = refusal(&api.Quota{StartsPerSecond: q.StartsPerSecond})
-		a.tooManyBytes = refusal(&api.Quota{StoredBytes: q.StoredBytes}) + ": erase some of its instances, or raise the quota"
+		a.tooManyBytes = refusal(&api.Quota{StoredBytes: q.StoredBytes})
+		a.tooManyBytes.Words += ": erase some of its instances, or raise the quota"
 		a.tooManySearches = refusal(&api.Quota{SearchMillisPerSecond: q.SearchMillisPerSecond})
 	}
 	return a
@@ -153,12 +154,12 @@ func (e *Enforcer) InUse() bool { return e.accounts.Load() != nil }
 // starts is passed over, because refusing that would hold the instance up.
 func (e *Enforcer) AdmitStart(start flow.Ticket) flow.Refusal {
 	if start.Owed {
-		return ""
+		return flow.Refusal{}
 	}
 	process := e.Replica.Node.ProcessID(start.Flow.Source)
 	a := e.accountOf(api.TenantOf(process))
 	if a == nil || process == "" {
-		return "" // The node has yet to hear of it.
+		return flow.Refusal{} // The node has yet to hear of it.
 	}
 	if a.isFull.Load() {
 		a.use.RefusedForBytes.Add(1)
@@ -173,5 +174,5 @@ func (e *Enforcer) AdmitStart(start flow.Ticket) flow.Refusal {
 		return a.tooManyStarts
 	}
 	a.use.Starts.Add(int64(starts))
-	return ""
+	return flow.Refusal{}
 }

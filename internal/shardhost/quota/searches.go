@@ -24,7 +24,7 @@ func (e *Enforcer) AdmitSearch(req *api.Request) (meter Meter, refusal *api.Resp
 		}
 		if !a.searches.admit(0, e.Replica.Runtime.Now()) {
 			a.use.RefusedForSearches.Add(1)
-			return nil, api.Failure(api.Code_RESOURCE_EXHAUSTED, "%s; try again later", a.tooManySearches)
+			return nil, api.NoRoomForRead(a.tooManySearches.Reason, "%s", a.tooManySearches.Words)
 		}
 		meter = append(meter, a)
 	}

@@ -72,7 +72,7 @@ func ReplyTo(r shard.Result) *wire.Reply {
 	if r.Provisional {
 		return &wire.Reply{Status: wire.Reply_NOT_YET}
 	}
-	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key, ExpiredPosition: r.ExpiredPosition}
+	response := &api.Response{Code: r.Code, Reason: r.Reason, Detail: r.Detail, Key: r.Key, ExpiredPosition: r.ExpiredPosition}
 	if r.Definition != nil {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
 	} else if r.Started != nil {

@@ -2,13 +2,11 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/short"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
@@ -57,7 +55,7 @@ func (w *world) offerParcels(via []*node, watched *node, perSecond int, lasting 
 				sent.accepted = append(sent.accepted, response.Key)
 			case response.Code == api.Code_RESOURCE_EXHAUSTED:
 				sent.refused++
-				if strings.Contains(response.Detail, string(flow.FollowerBehind)) {
+				if response.Reason == api.Reason_FOLLOWER_BEHIND {
 					sent.forFollower++
 				}
 			}

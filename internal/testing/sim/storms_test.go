@@ -2,13 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
@@ -33,7 +31,7 @@ func (w *world) startDozer(processID string, due time.Duration) uint64 {
 	start.RequestId = w.fresh("id")
 	start.GetStart().Variables = w.spanUntil(due)
 	_, response := w.exchange(w.anyNode(), start)
-	w.must(response.GetCode() == api.Code_OK || strings.Contains(response.GetDetail(), string(flow.TimersCrowded)), "a start got %v", response)
+	w.must(response.GetCode() == api.Code_OK || response.GetReason() == api.Reason_TIMERS_CROWDED, "a start got %v", response)
 	return response.GetKey()
 }
 

@@ -1,13 +1,16 @@
 package router
 
-import "github.com/millrace-io/millrace/internal/schema/wire"
+import (
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
 
 // A Failure says why a request has ended without its group's answer. Request.InDoubt says whether it may take effect all the same.
 type Failure struct {
 	Cause Cause
-	// Reason says why the group is Overloaded, and Model names the definition that it NeedsModel for.
-	Reason string
-	Model  uint64
+	// Refusal says why the group is Overloaded, and Model names the definition that it NeedsModel for.
+	Refusal api.Refusal
+	Model   uint64
 }
 
 // A Cause is a kind of Failure.
@@ -34,7 +37,7 @@ func (req *Request) end(reply *wire.Reply) {
 	case reply.Status == wire.Reply_DONE:
 		req.OnAnswer(reply)
 	default:
-		req.OnFailure(Failure{causes[reply.Status], reply.Reason, reply.Model})
+		req.OnFailure(Failure{causes[reply.Status], reply.Refusal(), reply.Model})
 	}
 }
 

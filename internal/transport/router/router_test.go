@@ -160,7 +160,7 @@ func onLastReply(req *Request, done func(*wire.Reply)) {
 		var reply *wire.Reply
 		for status, cause := range causes {
 			if cause == f.Cause {
-				reply = &wire.Reply{Status: status, Reason: f.Reason, Model: f.Model}
+				reply = &wire.Reply{Status: status, Reason: f.Refusal.Reason, Detail: f.Refusal.Words, Model: f.Model}
 			}
 		}
 		done(reply)
