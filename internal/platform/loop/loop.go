@@ -21,6 +21,8 @@ type Runtime interface {
 	BatchInterval() time.Duration
 	// Load is the share of the node's cores that has been busy in the last few tenths of a second.
 	Load() float64
+	// Cores is how many cores the node has.
+	Cores() int
 	// CoreShare is the part of a core that a loop gets if it is always busy.
 	CoreShare() float64
 	// Yield is for a long function to call every millisecond or so, to let other loops and threads run.

@@ -314,6 +314,7 @@ func (p *process) BatchInterval() time.Duration {
 }
 
 func (p *process) Load() float64                 { return 0 }
+func (p *process) Cores() int                    { return 1 }
 func (p *process) Yield()                        {}
 func (p *process) RunLow(f func(giveWay func())) { f(func() {}) }
 func (p *process) RunHigh(f func())              { f() }

@@ -44,6 +44,20 @@ func TestOnlyANodeWithManyPacketsInAFlushExceedsTheBudgetWhenItHasNoTimeToSpare(
 	require.Equal(t, loop.LongestBatchInterval(1, 2), intervalOf(newRig(time.Millisecond), 2, 3))
 }
 
+func TestALargeNodeWaitsLongerTheMoreOfItsCoresAreBusy(t *testing.T) {
+	n := newRig(time.Millisecond).nodes[1]
+	intervalWith := func(cores int, load float64, needed time.Duration) time.Duration {
+		n.cores = cores
+		n.load = load
+		n.neededInterval = needed
+		return n.BudgetedInterval()
+	}
+	require.Equal(t, time.Millisecond, intervalWith(8, 0.02, time.Millisecond), "idle")
+	require.Equal(t, 3*time.Millisecond, intervalWith(1, 0.5, 3*time.Millisecond), "small")
+	require.Equal(t, 16*time.Millisecond, intervalWith(8, 0.5, 3*time.Millisecond))
+	require.Equal(t, loop.LongestBatchInterval(1, 1), intervalWith(32, 0.5, 3*time.Millisecond), "the budget holds")
+}
+
 func TestARelayingNodeWithMuchTimeToSpareWaitsLess(t *testing.T) {
 	r, from, _, to := relayingRig()
 	r.count(from, to, time.Second)

@@ -66,6 +66,9 @@ func (*Manual) CoreShare() float64 { return 1 }
 // Load implements loop.Runtime.
 func (*Manual) Load() float64 { return 0 }
 
+// Cores implements loop.Runtime.
+func (*Manual) Cores() int { return 1 }
+
 // Yield implements loop.Runtime.
 func (*Manual) Yield() {}
 
