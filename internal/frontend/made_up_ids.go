@@ -2,6 +2,8 @@ package frontend
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -14,8 +16,14 @@ import (
 // maxDraws bounds the search for an id whose shard is not down.
 const maxDraws = 64
 
+// sealBits of each id cannot be foreseen.
+const sealBits = 41
+
 func (f *Frontend) makeUpID() string {
-	id := f.IDPrefix + strconv.FormatUint(f.lastID.Add(1), 36)
+	number := f.lastID.Add(1)
+	// Journals show these ids. A client that could foresee the next ones could use them first, and so have others' requests refused.
+	seal := sha256.Sum256(binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), f.IDSecret[:]...), number))
+	id := f.IDPrefix + strconv.FormatUint(number, 36) + "." + strconv.FormatUint(binary.BigEndian.Uint64(seal[:])>>(64-sealBits), 36)
 	if loss := f.Catalog.Map().UnrepairedLoss(); loss != 0 {
 		return id + record.AfterLoss(loss)
 	}

@@ -58,8 +58,7 @@ func (g *guard) submit(ctx context.Context, caller *api.Caller, req *api.Request
 		return
 	}
 	if p.HasName() && p.Scope == nil && !p.hasRole && !caller.Allows(p.Actions, *p.Name) {
-		caller.Refused(req.Operation(), api.Code_PERMISSION_DENIED, "name", *p.Name)
-		done(api.Failure(api.Code_PERMISSION_DENIED, "the token's roles do not allow this for %q: GET /api/v1/caller lists them", *p.Name))
+		done(caller.Deny(req.Operation(), fmt.Sprintf("the token's roles do not allow this for %q: GET /api/v1/caller lists them", *p.Name), "name", *p.Name))
 		return
 	}
 	g.proceed(p)
@@ -160,6 +159,9 @@ func (g *guard) proceedIfGranted(p passage, key uint64) {
 
 // auditingNotFound records that a key was not found in the caller's scope. Not even this node is told whether it exists outside that.
 func auditingNotFound(caller *api.Caller, req *api.Request, done func(*api.Response)) func(*api.Response) {
+	if id := req.GetGetTenants().GetId(); id != "" && !caller.ReachesAllTenants() && !api.ListsTenant(caller.Tenants.List(), id) {
+		caller.Refused(req.Operation(), api.Code_NOT_FOUND, "tenant", id)
+	}
 	key, _ := req.Target()
 	key = cmp.Or(key, req.GetGetResource().GetKey(), req.GetSteerBatch().GetBatchKey(), req.GetGetBatches().GetBatchKey())
 	if key == 0 || caller.Role >= req.Role() {

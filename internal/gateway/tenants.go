@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -111,8 +112,7 @@ func (p *passage) chooseTenants() *api.Response {
 	}
 	for _, id := range named {
 		if id != api.AllTenants && !api.ListsTenant(own, id) {
-			p.caller.Refused(p.req.Operation(), api.Code_PERMISSION_DENIED, "tenant", id)
-			return api.Failure(api.Code_PERMISSION_DENIED, "the token does not allow this in tenant %q: name one of its own, which GET /api/v1/caller lists", id)
+			return p.caller.Deny(p.req.Operation(), fmt.Sprintf("the token does not allow this in tenant %q: name one of its own, which GET /api/v1/caller lists", id), "tenant", id)
 		}
 	}
 	p.tenants = named

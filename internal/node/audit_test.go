@@ -13,6 +13,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
 func TestAnOperatorsOrdersAreLoggedWithTheirActorAtAnyLevel(t *testing.T) {
@@ -54,4 +55,21 @@ func TestAnOperatorsOrdersAreLoggedWithTheirActorAtAnyLevel(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, "msg=audit .*"+line, string(text), "%s got %d", path, status)
 	}
+}
+
+func TestRefusalsBehindTheGuardAndErasuresByFilterAreAudited(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	c := startCompany(t, map[string]string{"old": "read"})
+	acme := c.in("acme")
+	c.fetch(403, "old", "GET", "/api/v1/shards/1/instances", "")
+	c.fetch(403, "old", "GET", "/api/v1/timers?hours=2", "")
+	acme.fetch(404, "admin", "POST", "/v2/cluster-variables/tenants/globex", `{"name":"url","value":"x"}`)
+	c.fetch(200, "admin", "POST", "/v2/process-instances/deletion", `{"filter":{"businessId":"private"}}`)
+	text, err := os.ReadFile(c.log)
+	require.NoError(t, err)
+	for _, line := range []string{"operation=list_instances actor=old", "operation=count actor=old", "tenant=globex", "type=DELETE_PROCESS_INSTANCE operation=create_batch actor=admin"} {
+		require.Regexp(t, "msg=audit .*"+line, string(text))
+	}
+	require.NotContains(t, string(text), "private")
 }

@@ -238,6 +238,39 @@ func TestRolesTenantsAndLinksReachOnlyTheirDocuments(t *testing.T) {
 	}
 }
 
+func TestADocumentIsAttachedOnlyToAnInstanceInWhichItsCallerHasWork(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	roles := maps.Clone(lesserRoles)
+	roles["other-clerk"] = "clerk:retail*,group:yard"
+	c := startCompany(t, roles)
+	own := c.unit("retail")["instance"]
+	hidden := c.unit("freight")["instance"]
+	for role, status := range map[string]int{"write": 201, "start": 201, "worker": 201, "clerk": 201, "other-clerk": 404, "publish": 404} {
+		attach := func(status int, instance string) string {
+			reply, _ := c.fetch(status, role, "POST", "/v2/documents", form("file", "x", "metadata", `{"processInstanceKey":`+instance+`}`))
+			return strings.ReplaceAll(reply, instance, "KEY")
+		}
+		attach(status, own)
+		require.Equal(t, attach(404, nowhere["instance"]), attach(404, hidden), role)
+	}
+}
+
+func TestAnUploadIsJudgedBeforeItsBodyIsRead(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	c := startCompany(t, map[string]string{"monitor": "monitor", "writer": "write", "all": "write,tenant:*"})
+	c.in("acme")
+	// Reading this would give 400.
+	const unreadable = "--part\r\nno header"
+	for _, path := range []string{"/v2/documents", "/v2/documents/batch"} {
+		c.fetch(400, "writer", "POST", path, unreadable)
+		c.fetch(403, "monitor", "POST", path, unreadable)
+		c.fetch(403, "writer", "POST", path, unreadable, api.TenantHeader, "acme")
+		c.fetch(404, "all", "POST", path, unreadable, api.TenantHeader, "nowhere")
+	}
+}
+
 func TestEachRoleLearnsNothingOfForeignDocuments(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()

@@ -120,7 +120,7 @@ func (c *cluster) restart(t *testing.T, dir string, nodes ...*Service) (restarte
 }
 
 func upload(t *testing.T, s *Service) api.Code {
-	spool := s.NewSpool(t.Context(), "")
+	spool := s.newSpool("")
 	defer spool.Close()
 	file, refusal, err := spool.Add(strings.NewReader("due: 12"))
 	require.NoError(t, err)

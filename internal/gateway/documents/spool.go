@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"io"
 	"os"
-	"strings"
 	"sync"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -37,14 +36,18 @@ type File struct {
 	Hash    string
 }
 
-// NewSpool returns an empty spool, which must be closed. The tenant is the one that the request names, if any.
-func (s *Service) NewSpool(ctx context.Context, tenant string) *Spool {
-	tenant = api.TenantID(tenant)
-	// The request has not been judged yet, so it may name a tenant that is not the caller's.
-	if caller := api.CallerOf(ctx); caller != nil && !caller.ReachesAllTenants() && !api.ListsTenant(caller.Tenants.List(), tenant) {
-		tenant = strings.Join(caller.Tenants.List(), ",")
+// Admit judges an upload's role and tenant before any of it is read, and returns a spool that must be closed.
+// The tenant is the one that the request names, if any.
+func (s *Service) Admit(ctx context.Context, tenant string) (_ *Spool, refusal *api.Response) {
+	response := s.ask(ctx, &api.Request{Tenant: tenant, Op: api.UploadStep(&api.Document{Id: "-"}, api.StoreDocument_ADMIT)})
+	if response.Code != api.Code_OK {
+		return nil, response
 	}
-	return &Spool{service: s, tenant: tenant}
+	return s.newSpool(response.GetDocument().GetTenant()), nil
+}
+
+func (s *Service) newSpool(tenant string) *Spool {
+	return &Spool{service: s, tenant: api.TenantID(tenant)}
 }
 
 // room counts the bytes in a node's spools. A tenant gets more only while it has less than is left free. So one can take half of the room, two a third

@@ -1,7 +1,6 @@
 package documents
 
 import (
-	"context"
 	"strings"
 	"testing"
 
@@ -28,7 +27,7 @@ func TestAnUploadLeavesTheDisksReserveAndWhatCopiesHaveClaimed(t *testing.T) {
 	account := folder.NewAccount(disk, "")
 	s.SpoolWithin(account)
 	upload := func() *api.Response {
-		spool := s.NewSpool(t.Context(), "")
+		spool := s.newSpool("")
 		defer spool.Close()
 		_, refusal, _ := spool.Add(strings.NewReader(strings.Repeat("x", 100)))
 		return refusal
@@ -45,9 +44,9 @@ func TestAnUploadLeavesTheDisksReserveAndWhatCopiesHaveClaimed(t *testing.T) {
 func TestNoTenantTakesAllTheRoomForUploads(t *testing.T) {
 	s := new(cluster).node(t, t.TempDir())
 	var open []*Spool
-	fill := func(ctx context.Context, tenant string) (files int) {
+	fill := func(tenant string) (files int) {
 		for ; ; files++ {
-			spool := s.NewSpool(ctx, tenant)
+			spool := s.newSpool(tenant)
 			open = append(open, spool)
 			if _, refusal, _ := spool.Add(strings.NewReader(strings.Repeat("x", int(s.MaxBytes)))); refusal != nil {
 				require.Equal(t, api.Code_RESOURCE_EXHAUSTED, refusal.Code)
@@ -55,10 +54,9 @@ func TestNoTenantTakesAllTheRoomForUploads(t *testing.T) {
 			}
 		}
 	}
-	ofTheDefault := api.WithCaller(t.Context(), api.Caller{Role: api.RoleWrite, Grants: api.Grants{Tenants: api.TenantsNamed(api.DefaultTenant)}})
-	require.Equal(t, filesPerNode/2, fill(ofTheDefault, ""))
-	require.Zero(t, fill(ofTheDefault, "acme"), "it has used the share of a tenant that is not its own")
-	require.Equal(t, filesPerNode/4, fill(t.Context(), "acme"))
+	require.Equal(t, filesPerNode/2, fill(""))
+	require.Zero(t, fill(api.DefaultTenant))
+	require.Equal(t, filesPerNode/4, fill("acme"))
 	for _, spool := range open {
 		spool.Close()
 	}

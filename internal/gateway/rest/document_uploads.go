@@ -49,8 +49,20 @@ const (
 	readAhead = 4 << 10
 )
 
+// admitUpload returns nil if the call has a problem.
+func (c *call) admitUpload() *documents.Spool {
+	spool, refusal := c.documents.Admit(c.r.Context(), c.tenant())
+	if refusal != nil {
+		c.problem = problemOf(refusal)
+	}
+	return spool
+}
+
 func uploadDocument(c *call) {
-	spool := c.documents.NewSpool(c.r.Context(), c.tenant())
+	spool := c.admitUpload()
+	if spool == nil {
+		return
+	}
 	defer spool.Close()
 	id := c.parameter("documentId")
 	if id == "." || id == ".." || id == "batch" {
@@ -84,7 +96,10 @@ type FailedDocument struct {
 }
 
 func uploadDocuments(c *call) {
-	spool := c.documents.NewSpool(c.r.Context(), c.tenant())
+	spool := c.admitUpload()
+	if spool == nil {
+		return
+	}
 	defer spool.Close()
 	uploads := c.readUploads(spool, "files", "metadataList", c.documents.MaxRequestBytes())
 	if c.problem != nil {

@@ -33,7 +33,9 @@ func FuzzBodies(f *testing.F) {
 	}
 	var passed *api.Request
 	h := withStore(f, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
-		passed = req
+		if req.GetStoreDocument().GetStep() != api.StoreDocument_ADMIT { // That comes before the body, and stores nothing.
+			passed = req
+		}
 		done(gatewaytest.Sample(req))
 	}))
 	f.Fuzz(func(t *testing.T, index uint8, id, body string) {

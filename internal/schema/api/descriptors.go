@@ -43,6 +43,12 @@ var instanceDescriptors = []described{
 	describe((*Request).GetCreateBatch, descriptor[*BatchPlan]{roleOf: (*BatchPlan).Role,
 		rule: func(op *BatchPlan, _ *Request, _ *Caller) Rule {
 			return Rule{Actions: MayWrite, Keys: deployed(op.DefinitionKey, 0), Conditions: &op.Conditions, SharesID: true}
+		},
+		logged: func(op *BatchPlan) []any {
+			if op.Type != BatchPlan_DELETE_PROCESS_INSTANCE {
+				return nil
+			}
+			return []any{"type", op.Type.String()} // The filter may quote what is being erased.
 		}}),
 	// The engine also holds this one to the role of the operation's plan, once it has read that.
 	describe((*Request).GetSteerBatch, descriptor[*SteerBatch]{role: RoleWrite, actions: MayWrite,

@@ -33,6 +33,8 @@ const (
 	StoreDocument_ATTACH StoreDocument_Step = 1
 	// After the bytes are durable.
 	StoreDocument_COMMIT StoreDocument_Step = 2
+	// Before the bytes are read. It reaches no shard, and is answered with a document that names only the upload's tenant.
+	StoreDocument_ADMIT StoreDocument_Step = 3
 )
 
 // Enum value maps for StoreDocument_Step.
@@ -41,11 +43,13 @@ var (
 		0: "RESERVE",
 		1: "ATTACH",
 		2: "COMMIT",
+		3: "ADMIT",
 	}
 	StoreDocument_Step_value = map[string]int32{
 		"RESERVE": 0,
 		"ATTACH":  1,
 		"COMMIT":  2,
+		"ADMIT":   3,
 	}
 )
 
@@ -857,18 +861,19 @@ const file_millrace_v1_documents_proto_rawDesc = "" +
 	"\x06object\x18\n" +
 	" \x01(\tR\x06object\x12\x1a\n" +
 	"\buploader\x18\v \x01(\tR\buploader\x12\x16\n" +
-	"\x06tenant\x18\f \x01(\tR\x06tenant\"\xfa\x01\n" +
+	"\x06tenant\x18\f \x01(\tR\x06tenant\"\x85\x02\n" +
 	"\rStoreDocument\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x121\n" +
 	"\bdocument\x18\x02 \x01(\v2\x15.millrace.v1.DocumentR\bdocument\x123\n" +
 	"\x04step\x18\x03 \x01(\x0e2\x1f.millrace.v1.StoreDocument.StepR\x04step\x121\n" +
-	"\bsentinel\x18\x04 \x01(\v2\x15.millrace.v1.SentinelR\bsentinel\"+\n" +
+	"\bsentinel\x18\x04 \x01(\v2\x15.millrace.v1.SentinelR\bsentinel\"6\n" +
 	"\x04Step\x12\v\n" +
 	"\aRESERVE\x10\x00\x12\n" +
 	"\n" +
 	"\x06ATTACH\x10\x01\x12\n" +
 	"\n" +
-	"\x06COMMIT\x10\x02\"j\n" +
+	"\x06COMMIT\x10\x02\x12\t\n" +
+	"\x05ADMIT\x10\x03\"j\n" +
 	"\bSentinel\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\tR\x06series\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

@@ -98,6 +98,14 @@ func Refuses(ctx context.Context, operation string, needed Role, otherwise Actio
 	return refusal
 }
 
+// Deny records that the caller may not do something, and returns the refusal. The caller may be nil.
+func (c *Caller) Deny(operation, why string, about ...any) *Response {
+	if c != nil {
+		c.Refused(operation, Code_PERMISSION_DENIED, about...)
+	}
+	return Failure(Code_PERMISSION_DENIED, "%s", why)
+}
+
 // Refused records a refusal.
 func (c *Caller) Refused(operation string, outcome Code, about ...any) {
 	if c.Audit != nil {

@@ -115,7 +115,7 @@ func (t *Table) Store(cmd *record.Command, op *api.StoreDocument) state.Result {
 	case api.StoreDocument_RESERVE:
 		return t.reserve(cmd, key, d)
 	case api.StoreDocument_ATTACH:
-		return t.attach(key, d)
+		return t.attach(cmd.Scope, key, d)
 	default:
 		t.noteSentinel(op.Sentinel)
 		return t.commit(cmd, key, d)
@@ -155,8 +155,8 @@ func (t *Table) reserve(cmd *record.Command, key rows.Key, d *api.Document) stat
 	return state.Result{Key: serial}
 }
 
-func (t *Table) attach(key rows.Key, d *api.Document) state.Result {
-	if i := t.Instances.Get(d.InstanceKey); i == nil || api.TenantOf(i.Model.ID) != api.TenantOf(d.Id) {
+func (t *Table) attach(scope *api.Scope, key rows.Key, d *api.Document) state.Result {
+	if i := t.Instances.Get(d.InstanceKey); i == nil || api.TenantOf(i.Model.ID) != api.TenantOf(d.Id) || !i.HasWorkFor(scope) {
 		return state.NotFound(api.NounInstance, d.InstanceKey)
 	}
 	t.Rows.Put(attachmentKey(d.InstanceKey, uploadOf(key, d)), []byte{})

@@ -129,6 +129,29 @@ func (it *Table) InScope(scope *api.Scope, i *Instance, key uint64) bool {
 	return scope.HasTask(i.Model.ID, it.ForReading(i).OpenOrEndedTask(key))
 }
 
+// HasWorkFor reports whether a scope has the instance's process, or one of its open jobs or user tasks.
+// A paged instance is too wide to search, so any job or task of it counts for those who could have one there.
+func (i *Instance) HasWorkFor(scope *api.Scope) bool {
+	id := i.Model.ID
+	switch {
+	case scope.HasProcess(id):
+		return true
+	case i.PagedTokens() > 0:
+		return len(scope.JobTypes) > 0 && i.Awaits(process.JobWait) || scope.MayHaveTasks(id) && i.Awaits(process.UserTaskWait)
+	}
+	for task := range i.UserTasks() {
+		if scope.HasTask(id, task) {
+			return true
+		}
+	}
+	for w := range i.WaitsOf(process.JobWait) {
+		if scope.HasJobType(i.JobType(w.Key)) {
+			return true
+		}
+	}
+	return false
+}
+
 // OpenOrEndedTask returns nil if the instance has had no such user task.
 func (k Kept) OpenOrEndedTask(key uint64) *api.UserTask {
 	if task := k.UserTask(key); task != nil {
