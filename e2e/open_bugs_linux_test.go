@@ -28,13 +28,7 @@ const longScriptLimit = 7 * time.Minute
 var longScripts = flag.Bool("long-scripts", false, "also run the long scripts of the open bugs")
 
 var bugScripts = []bugScript{
-	{openBug: "compensation-loses-before-all", folder: "delivery"},
 	{openBug: "paging-back-by-end-date-never-ends", folder: "user"},
-	{openBug: "why-forgets-history-after-migration", folder: "user"},
-	{openBug: "replay-takes-write-for-local", folder: "views"},
-	{openBug: "wait-states-omit-held-token", folder: "record"},
-	{openBug: "wait-states-omit-call", folder: "record"},
-	{openBug: "hold-counts-as-run", folder: "record"},
 	{openBug: "departed-loop-refuses-messages", folder: "delivery", long: true},
 	{openBug: "changes-need-every-shard", folder: "record", long: true},
 	{openBug: "catalog-outage-multiplies-wait", folder: "time", long: true},

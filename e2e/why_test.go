@@ -110,7 +110,7 @@ func TestWhyComparesAWaitWithThoseOfEarlierInstances(t *testing.T) {
 		}
 	}
 	advance(time.Minute)
-	d.startAs("review", "slow", nil)
+	slow := d.startAs("review", "slow", nil)
 	require.Contains(t, text("slow"), "Of the 12 other recent runs of this step, 12 are still waiting too")
 
 	advance(9 * time.Minute)
@@ -122,6 +122,14 @@ func TestWhyComparesAWaitWithThoseOfEarlierInstances(t *testing.T) {
 	advance(time.Hour)
 	require.Contains(t, text("slow"), "That is unusually long")
 	require.True(t, d.why("slow").Trouble)
+
+	d.deploySketch("review", "check: userTask; with userTask\nfile: task\nstart -> check -> file -> end")
+	target := answer[rest.Started](d, post(object{"processDefinitionId": "review"}, "/v2/process-instances")).ProcessDefinitionKey
+	d.deploySketch("other", "check: userTask; with userTask\nstart -> check -> end")
+	d.startAs("other", "unrelated", nil)
+	mappings := []object{{"sourceElementId": "check", "targetElementId": "check"}}
+	d.must(post(object{"targetProcessDefinitionKey": target, "mappingInstructions": mappings}, "/v2/process-instances/%d/migration", slow))
+	require.Contains(t, text("slow"), "That is unusually long: of the 13 other recent runs of this step, 12 have completed", "a migration keeps the history")
 }
 
 func TestWhyFindsAnIncidentInATreeThatIsTooLargeToWalk(t *testing.T) {

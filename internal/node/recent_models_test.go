@@ -375,3 +375,38 @@ start -> look`)
 	m.call(204, "POST /v2/process-instances/%s/suspension", key)
 	require.Equal(t, true, m.call(200, "GET /v2/user-tasks/%s", task["userTaskKey"])["isSuspended"])
 }
+
+func TestWaitStatesHaveCallsAndHeldTokens(t *testing.T) {
+	m := newModeler(t)
+	m.deploy("child", "pack: serviceTask; job pack\nstart -> pack")
+	m.deploy("p", "ship: callActivity; call child\nbook: serviceTask; job book\nbill: task\nstart -> ship\nstart -> book -> bill")
+	key := m.start(`"variables":{}`)
+	child := m.job("pack")["processInstanceKey"]
+	book := m.job("book")
+	m.call(204, `POST /v2/process-instances/%s/suspension {"holdBefore":["bill"]}`, key)
+	m.complete(book, `{}`)
+	found := m.search("element-instances/wait-states", key)
+	require.Len(t, found, 2)
+	require.Subset(t, found[0].(members)["details"], members{"waitStateType": "CHILD", "calledProcessInstanceKey": child})
+	require.Subset(t, found[1].(members)["details"], members{"waitStateType": "RESUMPTION"})
+	m.equalJSON(`[{"elementId":"bill","waitingCount":1},{"elementId":"ship","waitingCount":1}]`, m.call(200, "GET /v2/process-instances/%s/statistics/wait-states", key)["items"])
+}
+
+func TestHandlersGetTheVariablesOfAMultiInstanceBody(t *testing.T) {
+	m := newModeler(t)
+	m.deploy("p", `legs: subProcess; each leg =[1, 2]; collect seats =leg; listen beforeAll prepare
+  book: task; undo refund
+  refund: serviceTask; job refund; handler
+  leg-start -> book
+undo: intermediateThrowEvent; compensate
+start -> legs -> undo`)
+	m.start(`"variables":{"account":"outer"}`)
+	m.complete(m.job("prepare"), `{"account":"A-7"}`)
+	refunds := m.jobs("refund")
+	require.Len(t, refunds, 2)
+	for _, job := range refunds {
+		seen := job.(members)["variables"].(members)
+		require.Equal(t, "A-7", seen["account"])
+		m.equalJSON(`[1,2]`, seen["seats"])
+	}
+}

@@ -88,8 +88,7 @@ func uncaughtFromJob(code, message string) *failure {
 // completion returns the event that completes t.
 func (t *token) completion() event {
 	e := event{kind: elementCompleted}
-	// The one variable of a multi-instance body only stands in for its output collection.
-	if !t.undo.empty() && !t.variables.empty() && t.loop == nil {
+	if !t.undo.empty() && t.hasVariablesForHandlers() {
 		e.destination = keepsVariables
 	}
 	if !t.undo.empty() && t.element.Kind == bpmn.EventSubProcess {

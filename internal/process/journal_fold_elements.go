@@ -251,7 +251,7 @@ func (inst *Instance) noteUndoable(t *token, completion *event) {
 	if drops {
 		return
 	}
-	if to := completion.destination; (to == keepsVariables || to == handsOn) && !t.variables.empty() {
+	if to := completion.destination; (to == keepsVariables || to == handsOn) && t.hasVariablesForHandlers() {
 		inst.keepVariables(t)
 	} else if len(t.undo.counted) > 0 && !t.variables.empty() && t.loop == nil {
 		t.keepFormerScope()

@@ -93,9 +93,16 @@ func (inst *Instance) pass(kind MilestoneKind, e *bpmn.Element, number uint64) {
 
 func (inst *Instance) passCompletion(t *token) {
 	if t.startedAt == 0 {
-		inst.pass(CompletedSince, t.element, t.id)
+		inst.pass(CompletedSince, t.element, max(t.id, t.releasedBy))
 	} else {
 		inst.pass(Completed, t.element, uint64(inst.now-t.startedAt))
+	}
+}
+
+// passTermination leaves out a token that a suspension holds, whose run has not begun.
+func (inst *Instance) passTermination(t *token) {
+	if t.waitFor(ResumptionWait) == nil {
+		inst.pass(Terminated, t.element, 0)
 	}
 }
 

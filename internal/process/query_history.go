@@ -497,15 +497,20 @@ func (r *recorder) noteFlows(m *foldedEvent) {
 	}
 }
 
-// TakenFlows returns the sequence flows that the instance has taken, drawn or not, given its whole journal in pieces.
-func (inst *Instance) TakenFlows(journal [][]byte) (map[*bpmn.Flow]bool, error) {
-	taken := map[*bpmn.Flow]bool{}
-	_, err := inst.record(journal, func(r *recorder, m *foldedEvent) {
-		for _, flow := range r.flowsTakenBy(m) {
-			taken[flow] = true
+// A Departure is the end of one run of an element, with the sequence flows that it took, drawn or not.
+type Departure struct {
+	From  *bpmn.Element
+	Flows []*bpmn.Flow
+}
+
+// Departures returns the instance's in their order, given its whole journal in pieces.
+func (inst *Instance) Departures(journal [][]byte) (all []Departure, err error) {
+	_, err = inst.record(journal, func(r *recorder, m *foldedEvent) {
+		if m.endsElement() {
+			all = append(all, Departure{m.element, r.flowsTakenBy(m)})
 		}
 	})
-	return taken, err
+	return all, err
 }
 
 func (r *recorder) flowsTakenBy(m *foldedEvent) (flows []*bpmn.Flow) {

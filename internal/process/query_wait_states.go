@@ -36,7 +36,9 @@ func (inst *Instance) WaitStates() (states []*api.WaitState) {
 			if condition.OnUpdate {
 				state.Events = append(state.Events, "update")
 			}
-		case w.Kind != MessageWait && w.Kind != SignalWait && w.Kind != TimerWait:
+		case w.Kind == ChildWait:
+			shown.Key = w.Child
+		case w.Kind != MessageWait && w.Kind != SignalWait && w.Kind != TimerWait && w.Kind != ResumptionWait:
 			continue
 		}
 		if owner.parent == nil {

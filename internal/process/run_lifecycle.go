@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/cycle"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -89,6 +90,18 @@ func (r *Runner) SetVariables(inst *Instance, c Cause, req *api.SetVariables) ([
 	r.emitWithWrites(t, &event{kind: variablesUpdated, variables: req.Variables}, writes)
 	r.supersedePendingResults(writes)
 	return r.finish(), nil
+}
+
+// HasLocals reports whether the scope with a key has all the variables of a document, so that it makes no
+// difference whether a request to set them there is local.
+func (inst *Instance) HasLocals(scopeKey uint64, doc []byte) bool {
+	t := inst.tokenShownAs(scopeKey)
+	for name := range variables.All(doc) {
+		if t == nil || t.parent != nil && t.variables.sizeOf(string(name)) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Runner) writesOf(isLocal bool, t *token, doc []byte) []write {

@@ -119,6 +119,7 @@ const (
 	heldMark
 	jobTermsMark
 	formerInputsMark
+	releasedMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -130,6 +131,9 @@ func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) 
 			mark = movedDateMark
 		}
 		b = appendNumbers(appendBytes(appendNumbers(b, mark, t.id), d.id), uint64(d.dueAt))
+	}
+	if t.releasedBy != 0 {
+		b = appendNumbers(b, releasedMark, t.id, t.releasedBy)
 	}
 	leaving := t.incident != nil && t.incident.leaving
 	if !leaving && !t.interrupted && !t.unused && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
@@ -244,6 +248,9 @@ func (r *restorer) rests() {
 			r.shadowing()
 		case formerInputsMark:
 			r.formerInputs()
+		case releasedMark:
+			t := r.knownToken()
+			t.releasedBy = r.uint()
 		case jobTermsMark:
 			r.jobTerms()
 		case droppedMark:

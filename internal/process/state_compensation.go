@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
 )
 
 // This file has the record of what a scope could compensate.
@@ -129,10 +130,32 @@ const (
 	givesFormerScopes
 )
 
+// hasVariablesForHandlers reports whether a scope has variables, apart from the one that stands in for a multi-instance body's output collection.
+func (t *token) hasVariablesForHandlers() bool {
+	if t.loop == nil {
+		return !t.variables.empty()
+	}
+	return t.variablesForHandlers() != nil
+}
+
+// variablesForHandlers returns a copy of those.
+func (t *token) variablesForHandlers() (doc []byte) {
+	all := t.variables.copyForFold()
+	if t.loop == nil {
+		return all
+	}
+	for name, value := range variables.All(all) {
+		if results := t.element.Loop.Results; results == "" || string(name) != results {
+			doc = variables.Append(doc, name, value)
+		}
+	}
+	return doc
+}
+
 // keepVariables puts all the completions inside a scope between one pair of brackets, with the scope's variables.
 func (inst *Instance) keepVariables(scope *token) {
 	log := new(undoLog)
-	log.add(undoRecord{variables: scope.variables.copyForFold()})
+	log.add(undoRecord{variables: scope.variablesForHandlers()})
 	for _, u := range slices.Backward(scope.undo.counted) {
 		u.addTo(log)
 	}

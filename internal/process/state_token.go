@@ -19,6 +19,8 @@ type token struct {
 	element *bpmn.Element
 	// startedAt is zero if the token has come from a snapshot. It is only for milestones.
 	startedAt int64
+	// releasedBy is the version of the event that ended the token's last hold, or zero. Its run counts from then.
+	releasedBy uint64
 
 	parent *token
 	// newestChild begins the list of the tokens in this scope, which older and newer link.

@@ -63,6 +63,22 @@ func TestRequestIDsOutlastAnOutage(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
+func TestARequestIDThatEndsJustAfterAnOutageLeavesTimeForARepeat(t *testing.T) {
+	c := newCluster(t)
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: hour}})
+	c.deploy("p", "start -> end")
+	sendAll := func() []uint64 {
+		defer c.settle()
+		return []uint64{c.must("s", "s", start("p", "", nil)), c.must("m", "", publish("m", "k", 1, nil)), c.must("b", "", broadcast("b", nil))}
+	}
+	first := sendAll()
+	c.now += hour - state.Second
+	c.everywhere(&record.Command{BeginsTerm: true})
+	c.now += minute - state.Second
+	c.settle()
+	require.Equal(t, first, sendAll())
+}
+
 func TestAnIdleShardsNewLeaderPostponesNothing(t *testing.T) {
 	c := newCluster(t)
 	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: hour}})

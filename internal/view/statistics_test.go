@@ -292,3 +292,32 @@ func TestARecountGoesOnWhereListingTheInstancesTakesAWholeSlice(t *testing.T) {
 	}
 	require.EqualValues(t, instances, f.readStatistics(&api.StatisticsQuery{ElementId: "start"}).Total.Completed)
 }
+
+func TestARunCountsFromTheEndOfItsHold(t *testing.T) {
+	for _, fromSnapshot := range []bool{false, true} {
+		f := newFixture(t)
+		const held = 77
+		f.deploy(held, "held", bpmntest.Sketch("held", "book: serviceTask; job book\npack: serviceTask; job pack\nstart -> book -> pack -> end"))
+		suspend := func(req *api.Suspend) { f.must(f.command(&api.Request{Op: &api.Request_Suspend{Suspend: req}})) }
+		resumed := f.start(held, "", `{}`)
+		canceled := f.start(held, "", `{}`)
+		for _, key := range []uint64{resumed, canceled} {
+			job := f.jobs(key)[0]
+			suspend(&api.Suspend{InstanceKey: key, HoldBefore: []string{"pack"}})
+			f.complete(job)
+		}
+		f.pass(3000)
+		f.cancel(canceled)
+		suspend(&api.Suspend{InstanceKey: resumed, Resume: true})
+		f.pass(0)
+		if fromSnapshot {
+			f.lengthen(resumed)
+			f.reopen()
+		}
+		f.pass(500)
+		f.complete(f.jobs(resumed)[0])
+		runs := f.readStatistics(&api.StatisticsQuery{ProcessId: "held", ElementId: "pack"}).Total
+		require.EqualValues(t, []uint64{1, 0}, []uint64{runs.Completed, runs.Terminated})
+		require.InDelta(t, 500, runs.Percentile(50), 100)
+	}
+}

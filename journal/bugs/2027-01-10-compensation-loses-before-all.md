@@ -1,16 +1,15 @@
-# Compensation loses the variables of `beforeAll`
+# Compensation lost the variables of `beforeAll`
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-**Promises:** M16 and M33. **Script:** `compensation_loses_before_all.py`.
+**How it showed.** The `beforeAll` listener of a multi-instance subprocess returned `account`, and each item's task used it. Their handlers got the process's outer
+`account` instead, with no incident.
 
-The `beforeAll` listener of a multi-instance subprocess returns `account`, and each item's task uses it. Their handlers get the process's outer
-`account` instead, with no incident. With a `start` listener they get the right one. It showed in 3 of 3 runs. The manual promises a handler "that
-subprocess's variables", and does not say whether those of the body are among them.
+**Cause.** A completed body kept no variables for compensation, because its only one used to be the stand-in for its output collection.
 
-**Cause, only read.** `internal/process/element_throw.go:92`, `state_compensation.go:349` and `journal_fold_elements.go:256` keep no variables of a body,
-because its "one variable" was the output collection until `beforeAll` came.
+**Fix.** A body keeps all its variables but that stand-in, also those that a client has set there. The completion's event says so, as it does for a subprocess,
+so older journals fold as they did, and a body that completed before the upgrade has kept none.
 
-**Fix.** Keep a body's variables, less that collection, in all three places.
+**Cost.** Those variables count towards the instance's limit until they are compensated.
 
-**Test.** The script `compensation_loses_before_all.py` under `e2e/testdata/open` is expected to fail.
+**Test.** `TestHandlersGetTheVariablesOfAMultiInstanceBody` in `internal/node`.

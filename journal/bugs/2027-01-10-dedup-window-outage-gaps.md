@@ -11,6 +11,10 @@ The log alone cannot tell a freeze from an idle shard.
 
 **Cost.** One number in each batch of sweeps after such a freeze.
 
-**What remains.** After an outage that begins a new term and in which nothing fell due, an id that ends just afterwards is not kept longer. The guarantees do not promise that. A raised window holds only for later requests, as the manual says.
+**An outage in which nothing fell due.** An id that ended a second after such an outage was forgotten before its client's next try. In the log, that silence looks like an idle shard's change of leader.
+Now no id is forgotten in the first minute of a term that follows a silence of over 30 s, or for as long as that silence if it was shorter. A minute is the least dedup window.
+Giving every such silence the full grace lost by argument: each rolling restart of a quiet cluster would have kept expired instances for up to a day more.
 
-**Test.** `TestRequestIDsOutlastAFreezeOfAllNodes` in `internal/testing/sim`.
+A raised window holds only for later requests, as the manual says.
+
+**Tests.** `TestRequestIDsOutlastAFreezeOfAllNodes` in `internal/testing/sim`, and `TestARequestIDThatEndsJustAfterAnOutageLeavesTimeForARepeat` in `internal/shard`.

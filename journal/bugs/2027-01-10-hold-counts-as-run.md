@@ -1,8 +1,13 @@
-# Statistics count a hold as a run
+# Statistics counted a hold as a run
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-After a hold of 3 s by `holdBefore`, the statistics give the script `=1` a run of 3,018 ms, and a terminated run for a token that never entered it. `millrace why` goes by these figures.
-It showed in 3 of 3 runs. The hold comes after `ELEMENT_ACTIVATED` (`internal/process/run_element.go:57`). Count from the release. See `hold_counts_as_run.py`.
+**How it showed.** After a hold of 3 s by `holdBefore`, the statistics gave the script `=1` a run of 3,018 ms, and a terminated run for a token that never entered it.
 
-**Test.** The script `hold_counts_as_run.py` under `e2e/testdata/open` is expected to fail.
+**Cause.** A token is held after `ELEMENT_ACTIVATED`, from which its run counted.
+
+**Fix.** A run counts from the end of its token's last hold, and a token that is terminated while held has had no run. That goes for held signal throws and deep calls too.
+
+**Cost.** An instance snapshot has about 12 more bytes for a token that has been released. One of an earlier release lacks them, so such a run still counts from its activation.
+
+**Test.** `TestARunCountsFromTheEndOfItsHold` in `internal/view`.

@@ -1,8 +1,13 @@
-# Wait states leave out a call
+# Wait states left out a call
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-A parent that waits for its child has no wait state in the search or the statistics, in 3 of 3 runs (`internal/process/query_wait_states.go:39`).
-List it with wait-states-omit-held-token, or say so in the manual. See `wait_states_omit_call.py`.
+**How it showed.** A parent that waited for its child had no wait state in the search or the statistics.
 
-**Test.** The script `wait_states_omit_call.py` under `e2e/testdata/open` is expected to fail.
+**Cause.** The list had only the six kinds that Camunda names.
+
+**Fix.** A call is listed as `CHILD`, with the child's key. The kinds that are still left out are the engine's own, such as the wait for the version of a form, and depend on nobody outside.
+
+**Cost.** A program that knows only the six kinds meets another.
+
+**Test.** `TestWaitStatesHaveCallsAndHeldTokens` in `internal/node`.

@@ -1,8 +1,9 @@
-# Wait states leave out a held token
+# Wait states left out a held token
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-The search and the statistics of wait states are always empty for a token at `holdBefore` (`internal/process/query_wait_states.go:9`).
-`/api/v1/instances/{key}` does show its `RESUMPTION`, so the manual may have meant only that route. List it, or say so. See `wait_states_omit_held_token.py`.
+**How it showed.** The search and the statistics of wait states were empty for a token at `holdBefore`, although the instance showed its `RESUMPTION`.
 
-**Test.** The script `wait_states_omit_held_token.py` under `e2e/testdata/open` is expected to fail.
+**Cause and fix.** They are those of [wait-states-omit-call](2027-01-10-wait-states-omit-call.md). The token is listed as `RESUMPTION`.
+
+**Test.** `TestWaitStatesHaveCallsAndHeldTokens` in `internal/node`, and the rule `held-wait-unlisted` of `e2e/promisecheck`.

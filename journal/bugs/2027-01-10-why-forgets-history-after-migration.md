@@ -1,9 +1,13 @@
-# `why` forgets the history after a migration
+# `why` forgot the history after a migration
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-`millrace why` calls a stuck shipment unusual. After a migration with `--map-unchanged`, it says "no fault was found" and "too few other runs", although
-`millrace stats` shows 200 (`why_forgets_history.py`, 2 of 2 runs). The cause, which I read, is `internal/gateway/why/usual.go:26`, which counts only the present version.
-Fall back on all versions of the process.
+**How it showed.** `millrace why` called a stuck shipment unusual. After a migration it said "no fault was found" and "too few other runs", although `millrace stats` showed 200.
 
-**Test.** The script `why_forgets_history_after_migration.py` under `e2e/testdata/open` is expected to fail.
+**Cause.** It compared a wait only with the runs of the instance's present version.
+
+**Fix.** If fewer than ten of those have completed, it takes the runs of all versions of the process, in the instance's tenant. That also serves the first instances after a deployment.
+
+**Cost.** One more read of all shards in that case.
+
+**Test.** `TestWhyComparesAWaitWithThoseOfEarlierInstances` in `e2e`.

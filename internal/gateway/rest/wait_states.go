@@ -25,7 +25,7 @@ type WaitState struct {
 
 // WaitStateDetails has the members of all types of wait. Those of the other types are null or empty.
 type WaitStateDetails struct {
-	WaitStateType     string       `json:"waitStateType" doc:"JOB, MESSAGE, SIGNAL, TIMER, USER_TASK or CONDITION."`
+	WaitStateType     string       `json:"waitStateType" doc:"JOB, MESSAGE, SIGNAL, TIMER, USER_TASK, CONDITION, CHILD or RESUMPTION."`
 	JobKey            Key          `json:"jobKey,omitzero"`
 	JobType           string       `json:"jobType,omitempty"`
 	JobKind           string       `json:"jobKind,omitempty"`
@@ -37,6 +37,7 @@ type WaitStateDetails struct {
 	DueDate           DueDate      `json:"dueDate" doc:"A timer's is in milliseconds since 1970, and a user task's is RFC 3339."`
 	Repetitions       *int32       `json:"repetitions,omitempty" doc:"Always 0 for a timer."`
 	TaskKey           Key          `json:"taskKey,omitzero"`
+	ChildKey          Key          `json:"calledProcessInstanceKey,omitzero"`
 	Expression        string       `json:"expression,omitempty"`
 	Events            []string     `json:"events,omitempty"`
 }
@@ -75,6 +76,8 @@ func detailsOf(s *api.WaitState) WaitStateDetails {
 	case "TIMER": // Only boundary events and event subprocesses have cycles, and no element needs those.
 		d.DueDate.Millis = w.DueAt
 		d.Repetitions = new(int32)
+	case "CHILD":
+		d.ChildKey = Key(w.Key)
 	case "USER_TASK":
 		d.TaskKey = Key(w.Key)
 		d.DueDate.Text = NullableText(s.DueDate)

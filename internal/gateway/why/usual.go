@@ -6,7 +6,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// A wait is compared with the statistics of its step, in the same version of its process.
+// A wait is compared with the statistics of its step, in the same version of its process. If few runs of that have
+// completed, as after a deployment or a migration, it is compared with those of all versions.
 const (
 	// maxComparisons bounds the reads of all shards that one explanation makes.
 	maxComparisons = 3
@@ -23,12 +24,17 @@ func (q *inquiry) compare(w wait, f *Finding) {
 		return
 	}
 	q.comparisons++
-	definition := w.instance.Summary.Definition.Key
-	ended := q.count(&api.Count{DefinitionKey: definition, Statistics: &api.StatisticsQuery{ElementId: w.ElementId}}).GetStatistics().GetTotal()
+	definition := w.instance.Summary.Definition
+	key := definition.Key
+	ended := q.endedRuns(w, key)
+	if ended != nil && ended.Completed < minPeers && !q.isOver() {
+		key = 0
+		ended = q.endedRuns(w, key)
+	}
 	if ended == nil || q.isOver() {
 		return
 	}
-	stillThere := max(1, activeAt(q.count(&api.Count{DefinitionKey: definition}), w.ElementId)) - 1
+	stillThere := max(1, activeAt(q.count(w, &api.Count{DefinitionKey: key}), definition.ProcessId, w.ElementId)) - 1
 	peers := ended.Completed + ended.Terminated + stillThere
 	switch {
 	case ended.Completed+stillThere < minPeers:
@@ -50,12 +56,24 @@ func (q *inquiry) compare(w wait, f *Finding) {
 		verdict, peers, ended.Completed, span(ended.Percentile(50)), span(slow))
 }
 
-func (q *inquiry) count(op *api.Count) *api.Counts {
-	return q.ask(q.ctx, &api.Request{Op: &api.Request_Count{Count: op}}).GetCounts()
+// endedRuns returns those of a wait's step in one version of its process, or in all if the key is zero.
+func (q *inquiry) endedRuns(w wait, definitionKey uint64) *api.Runs {
+	query := &api.StatisticsQuery{ElementId: w.ElementId}
+	if definitionKey == 0 {
+		query.ProcessId = w.instance.Summary.Definition.ProcessId
+	}
+	return q.count(w, &api.Count{DefinitionKey: definitionKey, Statistics: query}).GetStatistics().GetTotal()
 }
 
-func activeAt(counts *api.Counts, elementID string) (active uint64) {
+func (q *inquiry) count(w wait, op *api.Count) *api.Counts {
+	return q.ask(q.ctx, &api.Request{Tenant: w.tenant(), Op: &api.Request_Count{Count: op}}).GetCounts()
+}
+
+func activeAt(counts *api.Counts, processID, elementID string) (active uint64) {
 	for _, d := range counts.GetDefinitions() {
+		if d.Definition.GetProcessId() != processID {
+			continue
+		}
 		for _, e := range d.Elements {
 			if e.ElementId == elementID {
 				active += e.Active

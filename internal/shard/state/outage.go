@@ -6,10 +6,11 @@ import "strings"
 // between a backup and its restore, the shard would forget the ids just before the repeats arrive.
 //
 // The invariant: an id whose time ends during an outage is kept afterwards for as long as the outage has lasted, up to one dedup window.
+// One whose time ends just after an outage leaves its client MinIDLife for a repeat, or as long as the outage has lasted if that is less.
 //
 // Such an outage shows as a silence in the log before a term, during which a sweep has fallen due. The leader of a shard
-// that was merely idle would have run that. If all replicas stand still, no term may begin, so a leader that notices its own
-// standstill says so with its sweeps.
+// that was merely idle would have run that. Any other silence may be either, so it gets only the short grace. If all replicas
+// stand still, no term may begin, so a leader that notices its own standstill says so with its sweeps.
 
 // forgettingSweeps has the kinds of sweep that can delete a request id.
 const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepMessage) + string(SweepBroadcast) + string(SweepSeenSignal) +
@@ -17,8 +18,12 @@ const forgettingSweeps = string(SweepJournal) + string(SweepIDs) + string(SweepM
 
 // BeginTerm is given the time of the entry before the term's first.
 func (s *State) BeginTerm(previous int64) {
-	if silence := s.Meta.Now - previous; silence > shortestOutage && min(s.Meta.SweepFloor, s.Meta.TaskFloor) <= s.Meta.Passed {
-		s.forgetNothingUntil(s.EndOfGrace(s.Meta.Now, silence))
+	silence := s.Meta.Now - previous
+	if mayBeIdle := min(s.Meta.SweepFloor, s.Meta.TaskFloor) > s.Meta.Passed; mayBeIdle {
+		silence = min(silence, MinIDLife)
+	}
+	if until := s.EndOfGrace(s.Meta.Now, silence); until != 0 {
+		s.forgetNothingUntil(until)
 	}
 }
 

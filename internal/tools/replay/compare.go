@@ -67,7 +67,7 @@ func (c *comparison) runUntil(until int64) *Finding {
 		if in.Type == "TIMER_FIRED" && !c.followsRecord(c.begun[in.target]) {
 			c.shifted = true
 		} else if !c.give(in) {
-			return undecided(in.instance.ProcessID, in.ElementId, "the recorded "+in.Type+" no longer applies")
+			return cmp.Or(c.stop, undecided(in.instance.ProcessID, in.ElementId, "the recorded "+in.Type+" no longer applies"))
 		}
 	}
 	if f := c.advance(until); f != nil {

@@ -74,6 +74,8 @@ type input struct {
 	timers []occurrence
 	// isOwn says that the baseline had already terminated itself, so that nobody canceled it.
 	isOwn bool
+	// mayBeGlobal marks a write that stayed in its element, and would have done so without the flag local too. A journal has only where it went.
+	mayBeGlobal bool
 }
 
 // A record is a call hierarchy's history, prepared for runs.

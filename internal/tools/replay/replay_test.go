@@ -318,3 +318,51 @@ func TestAnotherOrderIsADifferenceWhateverElseChanges(t *testing.T) {
 		require.Equal(t, want, outline(e.replay(c)), candidate)
 	}
 }
+
+func TestSwappedTurnsOfALoopAreADifference(t *testing.T) {
+	const sketch = `
+count: scriptTask; script n =n + 1
+side: exclusiveGateway
+left: task
+right: task
+again: exclusiveGateway
+start -> count -> side
+side -> left if =n = 1
+side -> right by default
+left -> again
+right -> again
+again -> count if =n < 2
+again -> end by default`
+	for name, c := range map[string]struct{ more, from, to, want string }{
+		"unchanged":        {"", "n = 1", "n < 2", "1 same"},
+		"a new gateway":    {"", "count -> side", "count -> any -> side\nany: exclusiveGateway", "1 same"},
+		"swapped":          {"", "n = 1", "n = 2", "0 same; 1 DIFFERENT at p/side: its turns go their ways in another order"},
+		"beside another":   {"\nstart -> other-end", "n = 1", "n = 2", "0 same; 1 UNDECIDED at p/side: its runs go their ways in another order"},
+		"by a new gateway": {"", "side -> left if =n = 1\nside -> right", "side -> new\nnew: exclusiveGateway\nnew -> left if =n = 2\nnew -> right", "0 same; 1 UNDECIDED at p/side: a new gateway"},
+	} {
+		e := newEngine(t, model("p", sketch+c.more))
+		e.start("p", "a", `{"n": 0}`)
+		assert.Contains(t, outline(e.replay(e.config(model("p", strings.Replace(sketch, c.from, c.to, 1)+c.more)))), c.want, name)
+	}
+}
+
+func TestAWriteThatMayNotHaveBeenLocalIsUndecidedWhereThatMatters(t *testing.T) {
+	const plain = "edit: serviceTask; job edit\nstart -> edit -> end"
+	mapped := strings.Replace(plain, "job edit", "job edit; input amount =amount", 1)
+	for _, c := range []struct {
+		recorded, candidate string
+		local               bool
+		want                string
+	}{
+		{mapped, mapped, false, "1 same"},
+		{mapped, plain, false, "1 UNDECIDED at p/edit: the record cannot tell whether a client's write was meant to be local"},
+		{plain, mapped, false, "1 DIFFERENT"},
+		{plain, mapped, true, "1 same"},
+	} {
+		e := newEngine(t, model("p", c.recorded))
+		key := e.start("p", "a", `{"amount": 10}`)
+		e.must("PUT", fmt.Sprintf("/v2/element-instances/%d/variables", e.waits(key)[0].ElementInstanceKey), fmt.Sprintf(`{"variables": {"amount": 5000}, "local": %t}`, c.local))
+		require.True(t, e.endAt(key, "edit", `{}`))
+		assert.Contains(t, outline(e.replay(e.config(model("p", c.candidate)))), c.want)
+	}
+}

@@ -111,9 +111,7 @@ func (r *run) stepFor(m *member, in *input) (step []byte) {
 	case "USER_TASK_COMPLETING", "USER_TASK_COMPLETED":
 		step, _ = r.runner.CompleteUserTask(inst, c, &api.CompleteUserTask{UserTaskKey: key, Variables: in.Variables})
 	case "VARIABLES_UPDATED":
-		if scope := onlyScope(inst, in.ElementId); scope != 0 {
-			step, _ = r.runner.SetVariables(inst, c, &api.SetVariables{ScopeKey: scope, Variables: in.Variables, Local: in.Local})
-		}
+		step = r.setVariables(inst, in)
 	case "TIMER_SCHEDULED":
 		step, _ = r.runner.MoveTimer(inst, c, &api.MoveTimer{ElementId: in.ElementId, DueAt: in.DueAt})
 	case "INSTANCE_TERMINATING", "INSTANCE_TERMINATED":
@@ -138,6 +136,22 @@ func (r *run) stepFor(m *member, in *input) (step []byte) {
 			step = r.runner.Signal(inst, c, w.ID, in.Key, in.Variables)
 		}
 	}
+	return step
+}
+
+func (r *run) setVariables(inst *process.Instance, in *input) (step []byte) {
+	scope := onlyScope(inst, in.ElementId)
+	if scope == 0 {
+		return nil
+	}
+	switch staysAnyway := inst.HasLocals(scope, in.Variables); {
+	case r.baseline == nil:
+		in.mayBeGlobal = in.Local && staysAnyway
+	case in.mayBeGlobal && !staysAnyway:
+		r.giveUp(inst, in.ElementId, "the record cannot tell whether a client's write was meant to be local, and in the candidate that matters")
+		return nil
+	}
+	step, _ = r.runner.SetVariables(inst, r.cause(), &api.SetVariables{ScopeKey: scope, Variables: in.Variables, Local: in.Local})
 	return step
 }
 
