@@ -293,6 +293,32 @@ func TestKafkaConnectors(t *testing.T) {
 		c.awaitStarted(3)
 	})
 
+	run("the markers of transactions do not count as deleted records", func(t *testing.T, c topicRig) {
+		c.deploy("", nil)
+		producer := c.dial(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.TransactionalID(c.topic))
+		transact := func(value string, end kgo.TransactionEndTry) {
+			require.NoError(t, producer.BeginTransaction())
+			require.NoError(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: c.topic, Value: []byte(value)}).FirstErr())
+			require.NoError(t, producer.EndTransaction(t.Context(), end))
+		}
+		transact(`{"n":1}`, kgo.TryCommit)
+		transact(`{"n":2}`, kgo.TryAbort)
+		h := c.connectors(c.nodes.Cluster).start()
+		const end = 4
+		await(t, "the offset is past the markers", func() bool {
+			committed, _ := c.admin.FetchOffsets(t.Context(), c.topic)
+			offset, _ := committed.Lookup(c.topic, 0)
+			return offset.At == end
+		})
+		deleted := kadm.Offsets{}
+		deleted.Add(kadm.Offset{Topic: c.topic, At: end})
+		_, err := c.admin.DeleteRecords(t.Context(), deleted)
+		require.NoError(t, err)
+		transact(`{"n":3}`, kgo.TryCommit)
+		c.awaitStarted(1, 3)
+		require.NotContains(t, h.page("metrics"), `outcome="deleted unread"`)
+	})
+
 	run("TLS, SASL and the producer", func(t *testing.T, c topicRig) {
 		_, err := c.admin.AlterUserSCRAMs(t.Context(), nil, []kadm.UpsertSCRAM{{User: "kestrel", Mechanism: kadm.ScramSha512, Iterations: 4096, Password: "s3cr3t-word"}})
 		require.NoError(t, err)

@@ -8,3 +8,6 @@
 so one shard would starve the workers of all the others, against P9.
 
 **Test.** `TestASilentShardKeepsBackNoJobsOfThePollsOtherShards` in the simulation.
+
+**Zeebe's protocol** (zeebe-poll-hides-leases) is no bug. Its answer says only that the worker has these jobs, which is true. It does not say that there are no others, and a poll without jobs
+gets an error. The jobs in doubt reach no worker through that poll, and the node gives them back by itself, so the worker could do nothing with the mark. The protocol has no field for it.

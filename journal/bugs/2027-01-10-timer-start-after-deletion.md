@@ -11,3 +11,7 @@
 **The neighbours,** from reading the code. An ordinary start, a conditional start and a call get their version on the node that sends them. One that was sent before the acknowledgement can therefore be logged after it, and one that is sent later cannot get that version. The start or the call is still unanswered then, so it counts as having come before the deletion. A timer start has no request that could overlap in this way. Waiting for those would make every deletion need every shard.
 
 **Test.** `TestATimerStartThatIsQueuedDoesNotOutlastItsDeletion` in `internal/testing/sim`, in which four of six seeds fail without the fix.
+
+**Why the neighbours are no bug** (start-logged-after-deletion). A start that is unanswered when the deletion is acknowledged overlaps it, so a linearizable history may put it first.
+A call begins with its parent's `CHILD_REQUESTED`, and each attempt to deliver it chooses the version anew, so it overlaps in the same way. No design can end the overlap without waiting for every shard:
+a leader may have appended the start just before it was cut off, and its successor must then commit it. A check at the leader would only shorten the overlap, at a cost for every start. The guarantees now say so.

@@ -128,7 +128,7 @@ func (s *session) memberOptions() []kgo.Opt {
 	return []kgo.Opt{
 		kgo.ConsumerGroup(s.group), kgo.ConsumeTopics(s.topic), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.ConsumeStartOffset(start),
 		kgo.FetchMaxBytes(fetchBytes), kgo.FetchMaxPartitionBytes(partitionFetchBytes), kgo.WithDecompressor(s.ration), kgo.WithHooks(s.ration),
-		kgo.FetchMaxWait(fetchWait), kgo.MaxConcurrentFetches(8), kgo.MetadataMaxAge(30 * time.Second),
+		kgo.KeepControlRecords(), kgo.FetchMaxWait(fetchWait), kgo.MaxConcurrentFetches(8), kgo.MetadataMaxAge(30 * time.Second),
 		kgo.OnOffsetsFetched(s.readNotes), kgo.AdjustFetchOffsetsFn(s.begin),
 		kgo.OnPartitionsRevoked(func(_ context.Context, _ *kgo.Client, revoked map[string][]int32) {
 			if numbers := revoked[s.topic]; len(numbers) > 0 {
