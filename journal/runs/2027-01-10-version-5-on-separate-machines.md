@@ -1,0 +1,10 @@
+# Version 5 on separate machines
+
+Date: 2027-01-10
+
+## The questions
+
+Each was written before its machines were started. One machine cannot answer them: 48 nodes at their limit need 96 cores and 48 disks, and its nodes share one disk and one speed.
+
+1. Which costs of a shipment are higher on 48 two-core machines than on twelve beside them, by counts and profiles?
+2. Which rate do three one-core nodes with their own disks hold for ten minutes, and what do the cores' speed and the disks do meanwhile?
