@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // A call may be slow because its shard is, and repeating it would then only add load. So a pool asks the node itself, with an
@@ -16,6 +18,12 @@ const (
 	// probeTimeout and probeInterval are for a line that is down.
 	probeTimeout, probeInterval = 10 * time.Second, 100 * time.Millisecond
 )
+
+// IsProbe reports whether an item of a batch has nothing but its tag.
+func IsProbe(item []byte) bool {
+	field, _, size := protowire.ConsumeField(item)
+	return field == tagField && size == len(item)
+}
 
 // Fail says that a line has not answered. It gets no calls until it answers a probe.
 func (p *Pool) Fail(at int) { p.fail(p.lines[at]) }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/gateway/rpc"
@@ -66,6 +67,27 @@ func TestEveryRequestIsAnsweredEvenAfterTheClientHalfCloses(t *testing.T) {
 		}
 		_, err := rpc.Recv()
 		require.Equal(t, io.EOF, err)
+	})
+}
+
+func TestAProbeIsAnsweredWithoutCountingAsARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var watched []string
+		backend := gateway.Watched(nil, api.DefaultRequestVariables, func(checks api.Backend) api.Backend {
+			return gatewaytest.Func(func(ctx context.Context, req *api.Request, done func(*api.Response)) {
+				watched = append(watched, req.RequestId)
+				checks.Submit(ctx, req, done)
+			})
+		})
+		line := &exchange.Line{Conn: connect(t, backend, exchange.DialOptions()...), Open: t.Context(), Linger: -1}
+		mistake, err := (&api.Request{RequestId: "without-operation"}).MarshalVT()
+		require.NoError(t, err)
+		for _, body := range [][]byte{nil, mistake} {
+			resp, answered := line.Exchange(t.Context(), exchange.Call{Body: body, Timeout: time.Second})
+			require.True(t, answered)
+			require.Equal(t, api.Code_INVALID_ARGUMENT, resp.Code)
+		}
+		require.Equal(t, []string{"without-operation"}, watched)
 	})
 }
 
