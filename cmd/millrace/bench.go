@@ -108,6 +108,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client), rest, or zeebe (gRPC, as Camunda's clients call it)")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
+	f.BoolVar(&cfg.Capacity, "capacity", false, "leave the limit on the p99 out, so that a search finds the capacity instead of the score")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
 	f.DurationVar(&cfg.WorkTime, "work-time", 0, "how long a worker takes for each job of a measured instance")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "decides the arrivals, ports and variables")

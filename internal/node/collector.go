@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -77,6 +78,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
 		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))
 	}
+	if traffic, err := ownTraffic(); err == nil {
+		s.counter("disk_written_bytes_total", "Bytes that the node has written to disks. Only Linux tells.", float64(traffic.WriteBytes))
+	}
 	held, evictions := c.clients.Stats()
 	s.gauge("memory_budget_bytes", "The node's memory budget.", float64(c.budget))
 	s.gauge("client_memory_bytes", "Memory that clients' requests and replies occupy.", float64(held))
@@ -115,6 +119,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, r := range h.Replicas {
 		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, &c.engine.Counters)
 	}
+}
+
+func ownTraffic() (procfs.ProcIO, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return procfs.ProcIO{}, err
+	}
+	return self.IO()
 }
 
 // groups lets an alert notice a shard of which no replica is left to report.

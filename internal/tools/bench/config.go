@@ -51,6 +51,8 @@ type Config struct {
 	Duration time.Duration
 	// Guess is a rate near the score's, for a search to begin from.
 	Guess float64
+	// Capacity leaves the limits on latency out, so that a search finds the capacity instead of the score.
+	Capacity bool
 	// Residents is for each node.
 	Residents int
 	// Population names residents that outlive the run. [Load] starts them, and a scenario then finds them there.

@@ -55,6 +55,7 @@ func (r *run) earlyTrial(rate float64, duration time.Duration) trial {
 		// These are requests of the trial, but not among the arrivals that it offers.
 		apart := unmeasured()
 		apart.Start = m.Start
+		apart.givenUp = m.givenUp
 		r.offer(apart, s, kindPublish, strays, func(i int, planned time.Time) (int64, error) {
 			return r.send(m, r.clearanceRequest(strays.item(i), planned))
 		})

@@ -121,6 +121,8 @@ type meter struct {
 	window atomic.Pointer[window]
 	// generations is nil except in a season's trial.
 	generations *generations
+	// givenUp is closed when a trial of a search ends early. It is nil in other trials.
+	givenUp chan struct{}
 
 	Start    time.Time          `json:"start"`
 	Duration time.Duration      `json:"duration"`
@@ -131,6 +133,8 @@ type meter struct {
 	// last shipment has ended, while Nodes covers the time of offering.
 	Nodes     []NodeLoad    `json:"nodes,omitempty"`
 	ServerCPU time.Duration `json:"serverCpu"`
+	// Refusals has the nodes' own counts by reason, during the time of offering.
+	Refusals map[string]int64 `json:"refusals,omitempty"`
 	// Only a night has these. Timeline is by the second from its due time.
 	Night    *nightPlan        `json:"night,omitempty"`
 	Timeline map[int64]*moment `json:"timeline,omitempty"`
@@ -142,7 +146,7 @@ type meter struct {
 }
 
 func newMeter() *meter {
-	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}, Timeline: map[int64]*moment{}}
+	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}, Timeline: map[int64]*moment{}, Refusals: map[string]int64{}}
 }
 
 // unmeasured returns a meter for requests that are off the clock.
@@ -202,6 +206,12 @@ func (m *meter) add(c counter, n int) {
 	m.updates.do(func() { m.Counts[c] += int64(n) })
 }
 
+func (m *meter) refusedFor(reason string, n int64) {
+	if n > 0 {
+		m.updates.do(func() { m.Refusals[reason] += n })
+	}
+}
+
 func (m *meter) sample(s series, value float64) { m.updates.do(func() { m.note(s, value) }) }
 
 // note is sample for a function that is an update already.
@@ -251,6 +261,9 @@ func (m *meter) absorb(other *meter) {
 	}
 	m.Nodes = append(m.Nodes, other.Nodes...)
 	m.ServerCPU += other.ServerCPU
+	for reason, n := range other.Refusals {
+		m.refusedFor(reason, n)
+	}
 }
 
 type summary struct {

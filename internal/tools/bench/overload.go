@@ -75,7 +75,7 @@ func (m *meter) keptLimits() bool {
 	kept := true
 	m.updates.await(func() {
 		for k, t := range m.Requests {
-			kept = kept && (!k.judged() || len(t.figures().missed(k)) == 0)
+			kept = kept && (!k.judged() || len(t.figures().missedOf(k, k.latencyLimit(false))) == 0)
 		}
 	})
 	return kept

@@ -29,9 +29,15 @@ func (r *Report) Print(out io.Writer) error {
 
 func (r *Report) printTotals(w io.Writer) {
 	fmt.Fprintf(w, "offered\t%d, of which %d accepted and %d refused\n", r.Offered, r.Accepted, r.Refused)
+	if len(r.RefusalsByReason) > 0 {
+		fmt.Fprintf(w, "refusals\t%s\n", r.reasons())
+	}
 	fmt.Fprintf(w, "completed\t%d: %.1f a second, %.1f for each node\n", r.Completed, r.CompletedPerSecond, r.CompletedPerSecondPerNode)
 	if r.Score > 0 {
 		fmt.Fprintf(w, "score\t%.1f a second for each of %d cores\n", r.Score, r.ServerCores)
+	}
+	if r.Capacity > 0 {
+		fmt.Fprintf(w, "capacity\t%.1f a second for each of %d cores\n", r.Capacity, r.ServerCores)
 	}
 	if r.CostMicroseconds > 0 {
 		fmt.Fprintf(w, "cost\t%.0f µs of server CPU each\n", r.CostMicroseconds)
@@ -55,7 +61,29 @@ func (r *Report) printTotals(w io.Writer) {
 	if r.TotalsChecked {
 		fmt.Fprintln(w, "\tthe cluster's totals, for instances lost, doubled or made in spite of a refusal")
 	}
+	if r.Mean != nil {
+		fmt.Fprintf(w, "machines\t%s\n", r.Mean.conditions())
+	}
 	fmt.Fprintf(w, "generator\t%.0f%% busy; sent %.1f ms behind plan on average, %.0f ms at most\n", 100*r.GeneratorLoad, r.SendingDelayMeanMs, r.SendingDelayMaxMs)
+}
+
+// reasons lists those of the refusals, the most frequent first.
+func (r *Report) reasons() string {
+	counts := r.RefusalsByReason
+	var all []string
+	for _, reason := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) }) {
+		all = append(all, fmt.Sprintf("%d %s", counts[reason], reason))
+	}
+	return strings.Join(all, ", ")
+}
+
+// conditions describes the cores and the disk.
+func (n *NodeLoad) conditions() string {
+	disk := fmt.Sprintf("a node wrote %.0f MB/s, and a write to its log took %.1f ms, or %.1f at worst", float64(n.WrittenBytesPerSecond)/1e6, n.LogWriteMs, n.SlowLogWriteMs)
+	if n.CoreSpeed == 0 {
+		return disk
+	}
+	return fmt.Sprintf("the cores' speed was %.0f, or %.0f%% of that at worst; %s", n.CoreSpeed, 100*n.SlowCoreSpeed/n.CoreSpeed, disk)
 }
 
 func (r *Report) printScenario(w io.Writer) {

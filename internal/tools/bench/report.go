@@ -12,6 +12,7 @@ import (
 const (
 	latencyLimit = 100 * time.Millisecond
 	searchLimit  = 200 * time.Millisecond
+	slowLimit    = 0.01
 	failureLimit = 0.001
 	lateLimit    = 5 * time.Second
 	// growthLimit is where a longer wait at the end of a trial than at its
@@ -34,6 +35,8 @@ type Setting struct {
 	WorkTimeMs       float64 `json:"workTimeMs,omitempty"`
 	WaitSeconds      float64 `json:"waitSeconds,omitempty"`
 	Population       string  `json:"population,omitempty"`
+	// AnyLatency says that the limits on latency were left out, as they are for the capacity.
+	AnyLatency bool `json:"anyLatency,omitempty"`
 	// Generator counts from one, and is zero in a merged report.
 	Generator  int `json:"generator,omitempty"`
 	Generators int `json:"generators"`
@@ -52,6 +55,7 @@ type Report struct {
 	CompletedPerSecondPerNode float64 `json:"completedPerSecondPerNode"`
 	CompletedPerSecondPerCore float64 `json:"completedPerSecondPerCore,omitempty"`
 	Score                     float64 `json:"score,omitempty"`
+	Capacity                  float64 `json:"capacity,omitempty"`
 	CostMicroseconds          float64 `json:"costMicroseconds,omitempty"`
 	LogEntriesPerMessage      float64 `json:"logEntriesPerMessage,omitempty"`
 	ShareOfShipments          float64 `json:"shareOfShipments,omitempty"`
@@ -65,6 +69,7 @@ type Report struct {
 
 	P99Ms                 float64                 `json:"p99Ms"`
 	Requests              map[kind]RequestFigures `json:"requests"`
+	RefusalsByReason      map[string]int64        `json:"refusalsByReason,omitempty"`
 	TimerEarlyCount       int64                   `json:"timerEarlyCount"`
 	TimerLateMaxMs        float64                 `json:"timerLateMaxMs"`
 	TimerLateJournalMaxMs float64                 `json:"timerLateJournalMaxMs"`
@@ -176,7 +181,7 @@ func newReport(s Setting, m *meter) *Report {
 		CompletedPerSecondPerNode: round(ratio(perSecond, float64(s.Nodes))),
 		CompletedPerSecondPerCore: round(ratio(perSecond, float64(s.ServerCores))),
 
-		P99Ms: m.worstP99(), Requests: map[kind]RequestFigures{},
+		P99Ms: m.worstP99(), Requests: map[kind]RequestFigures{}, RefusalsByReason: m.Refusals,
 		TimerEarlyCount: counts[countEarlyTimers], TimerLateMaxMs: max(samples[timerLate].Max, samples[timerSeen].Max),
 		TimerLateJournalMaxMs: samples[timerLate].Max, TimerLateSeenMaxMs: samples[timerSeen].Max, TimersSeen: samples[timerSeen].Count,
 		ViewLagMaxMs: samples[viewLag].Max, ViewsNotFound: counts[countViewsMissing], JobWaitMeanMs: round(samples[jobWait].mean()),
@@ -277,27 +282,27 @@ func (r *Report) addNodes(nodes []NodeLoad) {
 	}
 	r.NodeLoads = nodes
 	r.Busiest = &nodes[0]
-	var sum NodeLoad
 	for i, n := range nodes {
 		if n.CPU > r.Busiest.CPU {
 			r.Busiest = &nodes[i]
 		}
-		sum = NodeLoad{"", sum.CPU + n.CPU, sum.PacketsPerSecond + n.PacketsPerSecond, sum.Peers + n.Peers,
-			sum.RSSBeforeBytes + n.RSSBeforeBytes, sum.PeakRSSBytes + n.PeakRSSBytes, sum.WrittenBytesPerSecond + n.WrittenBytesPerSecond}
 	}
-	count := float64(len(nodes))
-	r.Mean = &NodeLoad{"mean", round(sum.CPU / count), round(sum.PacketsPerSecond / count), round(sum.Peers / count),
-		sum.RSSBeforeBytes / int64(count), sum.PeakRSSBytes / int64(count), sum.WrittenBytesPerSecond / int64(count)}
+	r.Mean = meanOf(nodes)
 }
 
-func (f RequestFigures) missed(k kind) []string {
-	limit := latencyLimit
-	if k.asksEveryShard() {
-		limit = searchLimit
-	} else if k.ofBystander() {
-		limit = bystanderLimit
+// noLimit stands for the limit on latency where the capacity is measured.
+const noLimit = time.Duration(math.MaxInt64)
+
+func (k kind) latencyLimit(anyLatency bool) time.Duration {
+	switch {
+	case anyLatency:
+		return noLimit
+	case k.asksEveryShard():
+		return searchLimit
+	case k.ofBystander():
+		return bystanderLimit
 	}
-	return f.missedOf(k, limit)
+	return latencyLimit
 }
 
 func (f RequestFigures) missedOf(k kind, limit time.Duration) (missed []string) {
@@ -321,7 +326,7 @@ func (r *Report) missedLimits() (missed []string) {
 		case r.BatchFigures != nil:
 			missed = append(missed, r.Requests[k].missedOf(k, batchLimit)...)
 		default:
-			missed = append(missed, r.Requests[k].missed(k)...)
+			missed = append(missed, r.Requests[k].missedOf(k, k.latencyLimit(r.AnyLatency))...)
 		}
 	}
 	if r.NightFigures != nil {

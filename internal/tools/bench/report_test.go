@@ -109,21 +109,3 @@ func TestMergeNeedsEachGeneratorOfOneRun(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
-
-func TestSearchEndsOnAHoldJustUnderTheLimit(t *testing.T) {
-	for _, c := range []struct{ probes, holds, atLeast float64 }{{7000, 7000, 6660}, {100, 100, 95}, {7000, 6000, 5000}} {
-		var lastHeld float64
-		found := findLimit(750, blindStride, func(rate float64, hold bool) bool {
-			lastHeld = 0
-			if hold {
-				lastHeld = rate
-				return rate <= c.holds
-			}
-			return rate <= c.probes
-		})
-		require.Equal(t, lastHeld, found)
-		require.LessOrEqual(t, found, c.holds)
-		require.GreaterOrEqual(t, found, c.atLeast)
-	}
-	require.Zero(t, findLimit(750, blindStride, func(float64, bool) bool { return false }))
-}

@@ -20,6 +20,8 @@ const (
 	holdStep = 0.93
 	// Until a probe fails, each is this many times the last.
 	blindStride, guessStride = 2, 1.15
+	// A probe of whose arrivals over farOffShare were refused is not repeated.
+	farOffShare = 0.1
 )
 
 // An Attempt is one trial of a search. The report lists all, failed ones too.
@@ -29,18 +31,46 @@ type Attempt struct {
 	P99Ms   float64  `json:"p99Ms"`
 	Cost    float64  `json:"costMicroseconds,omitempty"`
 	Missed  []string `json:"missed,omitempty"`
+	// These may explain a miss.
+	RefusalsByReason map[string]int64 `json:"refusalsByReason,omitempty"`
+	Mean             *NodeLoad        `json:"meanNode,omitempty"`
+}
+
+// A verdict is what a trial says about its rate.
+type verdict int
+
+const (
+	withinLimits verdict = iota
+	// overLimits may be due to one slow spell, but farOff is not.
+	overLimits
+	farOff
+)
+
+func (r *Report) verdict() verdict {
+	switch {
+	case r.WithinLimits:
+		return withinLimits
+	case float64(r.Refused) > farOffShare*float64(r.Offered):
+		return farOff
+	}
+	return overLimits
 }
 
 // findLimit returns the highest rate that it finds to pass a probe and then a
-// hold, or zero if there is none. The last call of passes is that hold.
-func findLimit(first, stride float64, passes func(rate float64, hold bool) bool) float64 {
+// hold, or zero if there is none. The last call of try is that hold.
+func findLimit(first, stride float64, try func(rate float64, hold bool) verdict) float64 {
 	good := 0.0
 	bad := math.Inf(1)
 	// The first load finds the nodes and the generators without the memory that they need. A probe that
 	// failed for that would bound the whole search, so one comes first whose result is not used.
-	passes(first, false)
+	try(first, false)
 	for rate := first; bad > good*resolution && rate >= lowestRate; {
-		if passes(rate, false) {
+		// A miss bounds the rest of the search, so it must show twice. A lucky pass costs only a hold.
+		v := try(rate, false)
+		if v == overLimits {
+			v = try(rate, false)
+		}
+		if v == withinLimits {
 			good = rate
 		} else {
 			bad = rate
@@ -49,7 +79,7 @@ func findLimit(first, stride float64, passes func(rate float64, hold bool) bool)
 	}
 	// The steps grow, because a hold is long and one that fails twice is far off.
 	for step := holdStep; good >= lowestRate; good, step = good*step, step*holdStep {
-		if passes(good, true) {
+		if try(good, true) == withinLimits {
 			return good
 		}
 	}
@@ -66,7 +96,11 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 type conductor func(rate float64, duration time.Duration) *meter
 
 func (r *run) conductor(plan func(float64, time.Duration) trial) conductor {
-	return func(rate float64, duration time.Duration) *meter { return r.conduct(plan(rate, duration)) }
+	return func(rate float64, duration time.Duration) *meter {
+		t := plan(rate, duration)
+		t.mayGiveUp = r.cfg.Rate == 0
+		return r.conduct(t)
+	}
 }
 
 func (r *run) searchBy(conduct conductor, hold time.Duration) (float64, *meter) {
@@ -77,9 +111,9 @@ func (r *run) searchBy(conduct conductor, hold time.Duration) (float64, *meter) 
 		first = float64(firstRatePerCore * len(r.servers.all) * r.servers.coresPerNode())
 		stride = blindStride
 	}
-	rate := findLimit(first, stride, func(rate float64, isHold bool) bool {
+	rate := findLimit(first, stride, func(rate float64, isHold bool) verdict {
 		if !r.allSound() {
-			return false
+			return farOff
 		}
 		duration := min(probeDuration, hold)
 		if isHold {
@@ -87,10 +121,13 @@ func (r *run) searchBy(conduct conductor, hold time.Duration) (float64, *meter) 
 		}
 		last = conduct(rate, duration)
 		r.rate = rate
-		all := newReport(Setting{}, r.pool(last))
-		r.attempts = append(r.attempts, Attempt{round(rate), last.Duration.Seconds(), all.P99Ms, all.CostMicroseconds, all.Missed})
+		all := newReport(Setting{AnyLatency: r.cfg.Capacity}, r.pool(last))
+		r.attempts = append(r.attempts, Attempt{round(rate), last.Duration.Seconds(), all.P99Ms, all.CostMicroseconds, all.Missed, all.RefusalsByReason, all.Mean})
 		r.say("%.0f a second, p99 %.0f ms, %.0f µs each: %s", rate, all.P99Ms, all.CostMicroseconds, cmp.Or(strings.Join(all.Missed, "; "), "within the limits"))
-		return all.WithinLimits
+		if !all.WithinLimits && all.Mean != nil {
+			r.say("meanwhile %s", all.Mean.conditions())
+		}
+		return all.verdict()
 	})
 	if rate == 0 && r.sound() {
 		r.abort(errors.New("no rate stayed within the limits, so there is no score: give --rate to see the figures"))
