@@ -1,9 +1,17 @@
-# A point has half of a batch operation
+# A point had half of a batch operation
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-`backup_has_half_a_batch.py`. A point that is taken while a batch cancellation is created has it on some shards only. The restored cluster cancels 4 of its 12 instances, and it stays `CREATED`.
-The manual promises that a write is "included completely or not at all". It showed in 2 of 2 runs, and not in an earlier one with fewer operations. By reading, a repeat of the request completes it.
-The coordinator writes to each shard by itself (`spread` in internal/frontend/batches.go), and nothing but a client finishes that.
+**How it showed.** A point that was taken while a batch cancellation was being created had it on some shards only. The restored cluster cancelled 4 of its 12 instances, and it stayed `CREATED`.
 
-**Test.** The repository has none yet.
+**Cause.** A node writes an operation, and each order for it, to every shard by itself, and nothing but a client finished that.
+
+**Fix.** In a restored or promoted cluster, the catalog's leader reads the unfinished operations of the backup, and sends each to all shards, as a repeat of its request would.
+It leaves one that had been `CREATED` for over a minute before the backup, since that got 504 and its client may not expect it to go on.
+
+**A wrong guess.** The first version sent the operations as the list has them, which is without their filters. The test therefore has a process that must be spared.
+
+**Cost.** One read of all shards by each new leader of a restored cluster's catalog. As with a repeat, a shard that gets the operation late also takes the instances that it has started by then.
+An erasure by data whose filter the other shards had dropped ends as `FAILED`, and says so.
+
+**Test.** `TestARestoredClusterCompletesABatchOperationThatOnlySomeShardsHad` in `internal/testing/sim`.

@@ -50,6 +50,12 @@ func (g *Gossip) Settle(done func()) {
 	g.Loop.After(max(catalogTimeout, AnnounceFor), g.settleWithoutCatalog)
 }
 
+// IsBehind reports whether a node that seems alive has stated a later version than this one has.
+func (g *Gossip) IsBehind() bool {
+	m := g.Cache.Map()
+	return slices.ContainsFunc(m.Members, func(node *record.Member) bool { return g.versions[node.Id] > m.Version() && !g.Mesh.Suspect(node.Id) })
+}
+
 func (g *Gossip) settle() {
 	if done := g.verification.done; done != nil {
 		g.verification = verification{}

@@ -10,15 +10,19 @@ import (
 // A job type is another type in each tenant, so a poll for several tenants stands in several lines. It leaves them all
 // when its turn comes in one, and so is never given more jobs than it has asked for.
 
-func (d *Dispatcher) activateInTenants(p *poll) {
-	tenants := p.ask.Tenants
-	if slices.Contains(tenants, api.AllTenants) {
-		tenants = nil
-		p.forAll = true
-		for _, tenant := range d.Map().Tenants() {
-			tenants = append(tenants, tenant.Id)
-		}
+func (d *Dispatcher) tenantsOf(ask *api.ActivateJobs) (tenants []string, areAll bool) {
+	if !slices.Contains(ask.Tenants, api.AllTenants) {
+		return ask.Tenants, false
 	}
+	for _, tenant := range d.Map().Tenants() {
+		tenants = append(tenants, tenant.Id)
+	}
+	return tenants, true
+}
+
+func (d *Dispatcher) activateInTenants(p *poll) {
+	tenants, areAll := d.tenantsOf(p.ask)
+	p.forAll = areAll
 	jobType := p.ask.Type
 	p.ask.Tenants = nil
 	for _, tenant := range tenants {

@@ -40,6 +40,17 @@ func newWorkerList() workerList {
 // note records a poll as it begins.
 func (l *workerList) note(ask *api.ActivateJobs, now time.Duration) { l.add(ask, now, maxPolledTypes) }
 
+// NoteWorker lists the worker of a poll that asks for no job.
+func (d *Dispatcher) NoteWorker(ask *api.ActivateJobs) {
+	if len(ask.Tenants) == 0 {
+		d.workers.note(ask, d.Runtime.Now())
+	}
+	tenants, _ := d.tenantsOf(ask)
+	for _, tenant := range tenants {
+		d.workers.note(&api.ActivateJobs{Type: api.Qualify(tenant, ask.Type), Worker: ask.Worker}, d.Runtime.Now())
+	}
+}
+
 // noteFetch records a poll that is about to take jobs. The shard forgets it if they are its last, so this list must not.
 func (l *workerList) noteFetch(ask *api.ActivateJobs, now time.Duration) {
 	if !l.add(ask, now, maxListedTypes) {

@@ -23,6 +23,8 @@ const (
 	samplesPerWindow = 16
 	// A full window is looked at again after a pause within these bounds, which grows while it stays full.
 	firstPause, lastPause = 2 * time.Millisecond, time.Second
+	// A stream that is full says so often that it is open, or its job type would seem to have no worker.
+	signOfLifeEvery = 10 * time.Second
 )
 
 // StreamActivatedJobs polls on the worker's behalf, for as long as the worker keeps up.
@@ -30,12 +32,16 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, call grpc.ServerS
 	ctx := call.Context()
 	lease := time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond
 	u := unfinished{server: s, holder: rand.Uint64() | 1, lease: lease, window: newWindow(lease, time.Now())}
-	for u.awaitRoom(ctx) {
-		asked := time.Now()
-		jobs, err := s.activate(ctx, &api.ActivateJobs{
-			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(min(streamBatch, u.window.limit(time.Now())-u.count)),
+	poll := func(most int) ([]offeredJob, error) {
+		return s.activate(ctx, &api.ActivateJobs{
+			Type: in.Type, Worker: in.Worker, Holder: u.holder, Timeout: in.Timeout, MaxJobs: int32(most),
 			Tenants: tenantsOf(in.Tenants, in.AllTenants), FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait, WithLease: in.WithLease,
 		})
+	}
+	signOfLife := func() { _, _ = poll(0) } // The next real poll meets any refusal that lasts.
+	for u.awaitRoom(ctx, signOfLife) {
+		asked := time.Now()
+		jobs, err := poll(min(streamBatch, u.window.limit(time.Now())-u.count))
 		u.window.waited(asked, time.Now(), len(jobs))
 		if err != nil && err != errPollInDoubt {
 			return err
@@ -111,8 +117,13 @@ func (u *unfinished) add(job *zeebepb.Job) {
 }
 
 // awaitRoom reports false if ctx ends first.
-func (u *unfinished) awaitRoom(ctx context.Context) bool {
-	for since := time.Now(); ctx.Err() == nil && u.isFull(ctx); {
+func (u *unfinished) awaitRoom(ctx context.Context, signOfLife func()) bool {
+	since := time.Now()
+	for signAt := since; ctx.Err() == nil && u.isFull(ctx); {
+		if time.Since(signAt) >= signOfLifeEvery {
+			signOfLife()
+			signAt = time.Now()
+		}
 		pause := min(max(u.window.took/samplesPerWindow, time.Since(since)/4), u.lease/32, lastPause)
 		select {
 		case <-time.After(max(pause, firstPause)):

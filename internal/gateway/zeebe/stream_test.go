@@ -24,6 +24,7 @@ type endlessQueue struct {
 	waits      map[uint64]*api.Wait
 	// expired counts the jobs that were done after their deadline.
 	leased, done, expired int
+	signsOfLife           int
 	// emptyUntil is when it has jobs again.
 	emptyUntil time.Time
 	// gap, if set, makes it give one job at a time, and be empty for that long after each.
@@ -39,6 +40,11 @@ func (q *endlessQueue) Submit(ctx context.Context, req *api.Request, done func(*
 			instance.Waits = []*api.Wait{wait}
 		}
 		done(&api.Response{Result: &api.Response_Instance{Instance: instance}})
+		return
+	}
+	if req.GetActivateJobs().IsSignOfLife() {
+		q.signsOfLife++
+		done(new(api.Response))
 		return
 	}
 	if wait := time.Until(q.emptyUntil); wait > 0 {
@@ -239,5 +245,16 @@ func TestAWorkerThatSlowsDownUnderSteadyArrivalsGetsANarrowerWindow(t *testing.T
 		q.during(time.Second)
 		require.Equal(t, before, after)
 		require.Greater(t, done, 1000)
+	})
+}
+
+func TestAStreamThatIsFullShowsThatItIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := streamTo(t, 1, time.Hour, func(uint64) time.Duration { return 10 * time.Minute })
+		_, unfinished := q.during(time.Minute)
+		require.Equal(t, 1, unfinished)
+		q.Lock()
+		defer q.Unlock()
+		require.GreaterOrEqual(t, q.signsOfLife, 5)
 	})
 }

@@ -69,3 +69,6 @@ func CreditUnlisted(merged []*JobQueue) (listed []*JobQueue, unlisted *JobQueue)
 	}
 	return listed, unlisted
 }
+
+// IsSignOfLife reports whether a poll only says that a job stream is open, although its worker has no room for another job.
+func (a *ActivateJobs) IsSignOfLife() bool { return a.Holder != 0 && a.MaxJobs == 0 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -277,5 +278,45 @@ func TestAPermitThatIsLostWithItsNodeCountsAgainstNoShardWithoutJobs(t *testing.
 		got := w.pollFor(owner, "call", limit, 15*time.Second)
 		w.must(got == limit, "a worker got %d jobs", got)
 		restart()
+	})
+}
+
+func TestANodeThatHasJustStartedObeysALimitThatWasSetWithoutIt(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		runScript(t, reliablePlan(seed, 3), func(w *world) {
+			w.deploy(sketched("carrier", carrierModel))
+			w.queueCalls(100, 0, "big")
+			late := w.nodes[0]
+			restart := w.stop(record.Kill, late)
+			w.sleep(5 * time.Second)
+			for n := range 12 { // It takes the node several round trips to fetch these.
+				model := sketched(fmt.Sprint("large-", n), "start -> end")
+				model.Content = append(model.Content, strings.Repeat(" ", 1<<20)...)
+				w.deploy(model)
+			}
+			w.limitCalls(0, 3)
+			w.slowLinks(late, 50*time.Millisecond)
+			restart()
+			held := 0
+			for until := w.now + 10*time.Second; w.now < until; {
+				held += len(w.pollCalls(late, 32, time.Hour))
+			}
+			w.must(held == 3, "workers hold %d jobs", held)
+		})
+	})
+}
+
+func TestASignOfLifeCountsAsAWorkerAndTakesNoJob(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("carrier", carrierModel))
+		w.queueCalls(5, 0, "big")
+		w.sleep(90 * time.Second)
+		_, answer := w.exchange(w.nodes[0], &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{Type: "call", Worker: "busy", Holder: 1, Timeout: 1000}}})
+		w.must(answer.Code == api.Code_OK && len(answer.GetJobs().GetJobs()) == 0, "the answer is %v", answer)
+		w.sleep(5 * time.Second)
+		queues := w.sendUntilAnswered(&api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}}, w.nodes...).GetCluster().Queues
+		w.must(queues[0].Type == "call" && !queues[0].Unserved() && queues[0].Waiting == 5, "the queues are %v", queues)
 	})
 }
