@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Left.** The two keys are still equal.
+**Left.** The two keys are still equal, and no computed key can avoid that. After a restore an instance's block can take all but a few of the bits that a key has beside its slot,
+so there are more pairs of an instance and a version than keys. Only a stored key for each run would do. That was not built: it would cost a restored cluster two more rows for each eight runs, for good,
+and the runs in existing journals would keep the keys that they have been shown under.

@@ -1,9 +1,13 @@
-# Paging back by end date never ends
+# Paging back by end date never ended
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+**Found by** an independent check of `7db3989f`, on real nodes.
 
-The manual says to send `startCursor` as `before` until a page is empty, and promises 400 in the order of `endDate`. With a filter on an ended state,
-`startCursor` is null, and `"before": null` gives the first page with 200. So that loop never ends (`page_back_never_ends.py`, 3 of 3 runs). Without
-the filter, it gets the 400. The cause, which I read, is `internal/gateway/rest/page_before.go:15`. Give such a page a cursor that is refused.
+**How it showed.** With a filter on an ended state, in the order of `endDate`, `startCursor` was null. `"before": null` gives the first page, so a loop that goes back until a page is empty never ended.
+By its code, the console's list of ended instances went back to its first page too.
 
-**Test.** The script `paging_back_by_end_date_never_ends.py` under `e2e/testdata/open` is expected to fail.
+**Cause.** Such pages had no cursor for going back.
+
+**Fix.** Every page with items has one. Ended instances keep their places, so they are read in reverse like those in the order of their starts. If the filter admits live instances, the cursor gets 400, as the manual says.
+Refusing all would have broken the console's button.
+
+**Test.** `TestEndedInstancesArePagedBackInTheOrderOfTheirEnds` in `internal/node`.

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // threeNodes returns a cluster whose nodes have each uploaded.
@@ -366,4 +367,19 @@ func TestConcurrentUploadsAfterARestartOfAllSucceedAndLeaveOneSentinelForEachNod
 	sentinels, err := filepath.Glob(filepath.Join(dir, sentinelPrefix+"*"))
 	require.NoError(t, err)
 	require.Len(t, sentinels, len(nodes))
+}
+
+// A bucket is a store that cannot tell when its name has come to lead elsewhere.
+type bucket struct{ Store }
+
+func (bucket) Mount(context.Context) (uint64, error) { return 0, nil }
+
+func TestACopyThatTakesThePlaceOfARunningNodesBucketIsRefused(t *testing.T) {
+	_, dir, nodes := threeNodes(t)
+	nodes[0].Store = bucket{InFolder(dir)}
+	requireUploads(t, api.Code_OK, nodes[0])
+	nodes[0].Store = bucket{InFolder(copyOf(t, dir))}
+	requireUploads(t, api.Code_OK, nodes[1])
+	code := upload(t, nodes[0])
+	knownissue.Expect(t, "document-store-votes-gaps", "Not equal", func(t testing.TB) { require.Equal(t, api.Code_UNAVAILABLE, code) })
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// startOf returns the cursor for the page before some items, or nil if their order has none.
+// startOf returns the cursor for the page before some items, or nil if they have no order.
 func startOf(items []*api.Item) *api.Place {
-	if len(items) == 0 || items[0].Place == nil || items[0].Place.ByEnd {
+	if len(items) == 0 || items[0].Place == nil {
 		return nil
 	}
 	place := items[0].Place
@@ -85,7 +85,7 @@ func (c *call) placedBefore(request *api.Search, limit int, deadline time.Time) 
 	end := request.From
 	op := proto.CloneOf(request)
 	op.NewestFirst = !op.NewestFirst
-	op.From = &api.Place{StartedAt: end.StartedAt, Key: end.Key}
+	op.From = instancePlaceOf(end)
 	op.Limit = uint32(max(limit+1, 100))
 	var full bool
 	for {
@@ -122,7 +122,12 @@ func (c *call) placedBefore(request *api.Search, limit int, deadline time.Time) 
 }
 
 func isOfEarlierInstance(op *api.Search, place, other *api.Place) bool {
-	return search.Compare(op, place, &api.Place{StartedAt: other.StartedAt, Key: other.Key}) < 0
+	return search.Compare(op, place, instancePlaceOf(other)) < 0
+}
+
+// instancePlaceOf returns where the items of a place's instance begin.
+func instancePlaceOf(p *api.Place) *api.Place {
+	return &api.Place{StartedAt: p.StartedAt, Key: p.Key, ByEnd: p.ByEnd, EndedAt: p.EndedAt}
 }
 
 // lastPageOf returns the last items that fit a page, and whether they fill it.

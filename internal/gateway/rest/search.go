@@ -118,7 +118,7 @@ type Paging struct {
 	HasMoreTotalItems bool         `json:"hasMoreTotalItems" doc:"totalItems is only a lower bound."`
 	EndCursor         NullableText `json:"endCursor" doc:"Send it as page.after for the next page. An empty last page has none."`
 	HasMore           bool         `json:"hasMore" doc:"There may be further items, even if this page is short."`
-	StartCursor       NullableText `json:"startCursor" doc:"Send it as page.before for the page before. An empty page has none, and nor may one in the order of endDate."`
+	StartCursor       NullableText `json:"startCursor" doc:"Send it as page.before for the page before. An empty page has none."`
 }
 
 func cursorOf(place *api.Place) NullableText {

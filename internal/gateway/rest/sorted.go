@@ -58,8 +58,8 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int, before bool) {
 	switch {
 	case len(sort) > gateway.MaxSortFields:
 		c.invalid("the search is sorted by %d fields: give at most %d", len(sort), gateway.MaxSortFields)
-	case byEnd && before:
-		c.invalid("a search in the order of endDate cannot page back: keep the cursors of the earlier pages")
+	case byEnd && before && !(op.From.GetByEnd() && search.AdmitsOnlyEnded(search.NewFilter(op.Conditions))):
+		c.invalid("a search in the order of endDate cannot page back unless its filter admits only ended instances: keep the cursors of the earlier pages")
 	case len(sort) == 1 && sort[0].Field == ownOrderOf(op.Kind):
 		op.NewestFirst = c.isDescending(sort[0])
 	case byEnd && (op.From.GetByEnd() || op.From == nil && search.AdmitsOnlyEnded(search.NewFilter(op.Conditions))):
@@ -76,7 +76,7 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int, before bool) {
 			a.byValue = a.byValue || by.Field == api.FieldValue
 		}
 	}
-	if from := op.From; from != nil && (int(from.SortFields) != len(a.fields) || before && (from.ByEnd || from.EndedAt != 0)) {
+	if from := op.From; from != nil && (int(from.SortFields) != len(a.fields) || before && !op.ByEnd && (from.ByEnd || from.EndedAt != 0)) {
 		c.invalid("the cursor is that of a search in another order: send the same sort with each page")
 	}
 	if len(a.fields) > 0 || skip > 0 || before || len(a.passOver) > 0 {
