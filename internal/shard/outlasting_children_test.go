@@ -215,3 +215,16 @@ func TestAChildWhoseRootIsLostIsKnownByItsBusinessID(t *testing.T) {
 	require.True(t, c.hasOutlastingChildren())
 	c.mustLeaveNothing()
 }
+
+func TestAnEndedChildWhoseRootIsLostIsKnownByItsBusinessID(t *testing.T) {
+	c := newLosingCluster(t, "call: callActivity; call child"+spreadCalls+"\nstart -> call")
+	c.deploy("child", "start -> end")
+	c.lose(1, func() {
+		c.must("r", inheritedID, start("p", inheritedID, nil))
+		c.settle()
+	})
+	c.passSeconds(10)
+	require.NotEmpty(t, c.allInstances())
+	require.True(t, c.hasOutlastingChildren())
+	c.mustLeaveNothing()
+}

@@ -31,7 +31,11 @@ The hash stays for up to a dedup window after the last child, and until then a s
 parent is on another shard, or is gone.
 
 **Limits.** After an upgrade, a child whose root had already gone is found once its shard's walk over the old instances has reached it.
-After an accepted loss, only the children that are still running report themselves.
+Until then nothing on the id's shard tells of it, so the only other answer would be to make each search by business id depend on all shards during an upgrade.
+
+**After an accepted loss,** at first only the children that were still running reported themselves, and `TestAnEndedChildWhoseRootIsLostIsKnownByItsBusinessID` shows that an ended one was missed.
+Now every shard makes the walk of `erasure/repair.go`, which only the losing one did, and reports each spread child whose parent is in lost slots. That reads all kept instances once after a loss,
+within the meter, and costs a row for each such child. It was not timed.
 
 **Tests.** `TestAChildThatOutlastsItsRootIsFoundByBusinessID`, and `internal/shard/outlasting_children_test.go`. Its random test checks the invariant after every step, under late
 envelopes, splits, restarts, and erasures at all levels. On three real nodes, the four cases above were found at each of five times up to 85 s. They were also missed under a46fcb10, and found after an upgrade of that cluster.

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -11,6 +12,9 @@ import (
 // the child, is gone, so no repeat of the erasure would find it.
 //
 // The rule: the losing shard asks about the parent of each such child. One that has been erased answers with the erasure.
+//
+// A parent can also have lost its child, and nothing then leads from their business id to that. So every shard makes this walk,
+// and reports the children whose parents are in lost slots, ended ones too; see outlasting_children.go.
 
 // BeginRepair schedules the walk over the instances that the shard has now.
 func (e *Eraser) BeginRepair() { e.askLater(0, e.Meta.Block) }
@@ -28,8 +32,7 @@ func (e *Eraser) AskAboutErasedParents(cursor []byte) (visited int) {
 			break
 		}
 		if i := e.Instances.Get(key); i != nil && i.Caller.Instance != 0 && !e.Slots.Contains(keys.Slot(i.Caller.Instance)) {
-			parent := i.Caller.Instance
-			e.Outbox.Send(&record.Envelope{Slot: keys.Slot(parent), InstanceQuery: &record.InstanceQuery{Instance: parent, Row: questionRow(parent, key)}})
+			e.repairChild(i.Instance)
 		}
 		e.Instances.Release()
 		visited++
@@ -39,6 +42,16 @@ func (e *Eraser) AskAboutErasedParents(cursor []byte) (visited int) {
 		}
 	}
 	return visited
+}
+
+func (e *Eraser) repairChild(child *process.Instance) {
+	parent := child.Caller.Instance
+	if e.IsInLostSlots(child.Key) {
+		e.Outbox.Send(&record.Envelope{Slot: keys.Slot(parent), InstanceQuery: &record.InstanceQuery{Instance: parent, Row: questionRow(parent, child.Key)}})
+	}
+	if e.IsInLostSlots(parent) {
+		e.ReportOutlastingChild(child, 0)
+	}
 }
 
 // questionRow is longer than the row that askAboutParent names.
