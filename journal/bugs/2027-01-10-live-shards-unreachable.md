@@ -1,13 +1,15 @@
 # Live shards are out of reach during a partition
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
-
-In a cluster that is large enough to relay, a partition makes some nodes refuse every request for shards whose quorum is on their own side. The answer is 503, "has no leader that this node can reach", for as long as the partition lasts. The leader is one direct connection away, and serves other nodes meanwhile.
-
-- **To see it,** run `live_shards_unreachable.py`, which cuts 12 of 48 local nodes off. It needs `nft`. It depends on which nodes are cut off, so it tries up to five choices. `OWN_ONLY=1` shows the second cause.
-- **How often.** It showed in five of eight partitions, which failed 2 to 7% of those requests, and up to all between one node and one cell. With `OWN_ONLY=1` it showed in two of six, and failed 15%. The control, without a partition, held in its one run. On the 48 machines, 14 such requests were refused in the last 5 s of a partition of 20 s. That was the lead, and the cause was not traced there. Partitions along whole cells did not show it in two tries.
-- **The first cause** is in `internal/transport/mesh/bypass.go`, lines 99 to 108. A node that the overlay does not reach needs one of 16 bypasses. The unreachable nodes take them all, and renew them for as long as anybody asks for their shards. So a live node never gets one, is taken for dead, and `pingAll` in `router/discovery.go` skips it. With 64 bypasses, five partitions out of five held.
-- **The second cause** is in line 48 of that file. A node with few peers sends directly, and never begins a bypass, so it never sets `asksDirect`. A leader with many peers sends its replies through the overlay, where they are lost, and a reply asks for no echo. This needs no request for a dead shard, and it still showed with 64 bypasses. With 64 bypasses and without the test of `usesRelays` in that line, four partitions out of four held.
-- **The fix.** Let a node keep a bypass only if it has answered on it, and give the silent ones short turns. Let any node whose echo is overdue ask for direct replies, whether or not it relays itself. Test the invariant of `bypass.go` on random partitions, with nodes of both kinds.
-
-**Test.** The script `live_shards_unreachable.py` under `e2e/testdata/open` is expected to fail.
+- **Found by** an independent check of `7db3989f`, on 48 machines and then on 48 local nodes.
+- **How it showed.** In a cluster that relays, a partition made some nodes answer 503 to every request for shards whose quorum was on their own side, for as long as it lasted. That was 2 to 15% of those requests, in seven of fourteen partitions.
+- **Causes.** The overlay of one side need not be connected, so some live nodes can only be reached directly.
+  1. That took one of 16 bypasses, which the unreachable nodes took and renewed.
+  2. A node with few peers never began a bypass, so a peer with many went on replying through the overlay.
+  3. A node that more than 32 others reach directly answered them through the overlay, if any one of its links worked. We found this by reading.
+  4. A bypass ended after 2 s, and the next began only when messages had been lost for 0.3 s.
+- **Fix.** The overlay is tested by probes, and no longer by the traffic. A bypass lasts until a probe has returned. The limit of 16 holds for late echoes, which overload causes too. A node from which nothing has returned for a second is bypassed
+  in any case, and is told to do the same. Nodes that do not relay follow the same rules.
+- **Not chosen.** The check proposed short turns for silent nodes. But an overloaded node is silent for a short turn too, so the limit would have lost its purpose. Nor would 16 be enough for a side whose overlay has fallen into small parts.
+- **Cost.** In an outage each node tries a direct connection to each silent node that it has a request for. Frames have a new flag and a new kind of label. The first requests after a cut may wait for about a second.
+- **Tests.** `TestNodesThatCanReachEachOtherDo` in `internal/transport/mesh` draws overlays and partitions, with nodes of both kinds. `TestNodesServeTheShardsThatHaveAQuorumAmongThem` in `internal/testing/sim` sends requests and envelopes
+  within a side, and beside a dead zone. Before the fix the first failed for every seed that we looked at, and the second in one of four partitions and for no dead zone.

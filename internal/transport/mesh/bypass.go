@@ -18,17 +18,23 @@ import (
 //  1. A label that asks for something is noted, and any reply from its receiver clears the note. Under load that is all.
 //  2. If a note is a tick older than the relays explain, the node is pinged: a bare header is relayed, and echoed in the same way.
 //     The wait for that echo counts from the note.
-//  3. If it takes too long, the overlay is bypassed for a while.
-//  4. The last relay tells the sender if the receiver's machine refuses connections. The sender then tries for
+//  3. If it takes too long, the overlay is bypassed in both directions. That holds for a node that does not relay too,
+//     since its peer may. Probes then go through the overlay, and the first that returns ends the bypass.
+//  4. Echoes are also late under overload, when connections to all peers would make it worse. So there are only a few
+//     bypasses for late echoes. But where nothing returns at all, the overlay is broken, and the node insists on one.
+//     Any two nodes that can reach each other therefore do.
+//  5. The last relay tells the sender if the receiver's machine refuses connections. The sender then tries for
 //     itself, and so learns of a dead process nearly as soon as its neighbours do.
 const (
 	// bypassAfter is how long an echo may take before the overlay is bypassed. It is well below
 	// suspectAfter, so that a dead relay does not make the peer suspect.
 	bypassAfter = 300 * time.Millisecond
-	// directFor is how long a peer is then reached directly.
+	// insistAfter is how much longer it takes until the overlay counts as broken.
+	insistAfter = 700 * time.Millisecond
+	probeEvery  = 500 * time.Millisecond
+	// directFor is how long a peer is reached directly after a bypass or an Immediate message, and the overlay is trusted after a proof that it works.
 	directFor = 2 * time.Second
-	// No more than maxBypasses nodes are bypassed to within bypassKeptFor. Echoes are also late under overload,
-	// when connections to all peers would make it worse.
+	// No more than maxBypasses nodes are bypassed to for late echoes within bypassKeptFor.
 	maxBypasses, bypassKeptFor = 16, 20 * time.Second
 )
 
@@ -38,16 +44,47 @@ type bypassSlot struct {
 	until time.Duration
 }
 
-// reviewDistant takes steps 2 and 3 for a trunk.
+// A relayedWay is what the control loop knows of the way to one node and back through the overlay.
+type relayedWay struct {
+	// lateFor is how long it has been overdue or bypassed. It is counted in ticks, which stop while the process does.
+	lateFor time.Duration
+	// No bypass begins before trustedUntil, because the way has just worked.
+	trustedUntil time.Duration
+	probedAt     time.Duration
+}
+
+// reviewDistant takes steps 2 to 4 for a trunk.
 func (m *Mesh) reviewDistant(p *peer, now time.Duration) {
 	if asked := p.askedAt.get(); asked != 0 && now-asked >= tick+p.extraTime() {
 		m.awaitAsked(p, now)
 	}
-	// A node that crawls would be no quicker to answer directly, and has the least time for more packets.
-	mayBypass := now >= max(p.crowdedUntil, p.crawlingUntil) && (p.lastAnsweredDirectly(now) || !p.overlayHasTurn(now))
-	if m.usesRelays.Load() && p.overdue(now, bypassAfter) && p.needsPings(now) && mayBypass {
-		m.bypass(p, now)
+	isLate := p.overdue(now, bypassAfter) && p.needsPings(now)
+	if !isLate && !p.bypassed.Load() && p.nearFor == 0 || m.isLink(p.id) {
+		p.lateFor = 0
+		setFlag(&p.bypassed, false)
+		return
 	}
+	if p.nearFor > 0 { // Raft's frames are echoed, which would hide the loss of other lanes' labels.
+		p.directUntil.advance(now + directFor/2)
+		return
+	}
+	p.lateFor += tick
+	switch {
+	case p.bypassed.Load():
+		m.probe(p, now)
+	case p.isUnreached(now):
+		m.bypass(p, now)
+	case now >= p.crawlingUntil: // A node that crawls would be no quicker to answer directly, and has the least time for more packets.
+		m.bypassIfFree(p, now)
+	}
+}
+
+// isUnreached reports whether the overlay to p is broken, rather than slow.
+func (p *peer) isUnreached(now time.Duration) bool {
+	if now < p.crawlingUntil || now < p.trustedUntil {
+		return p.lateFor > silentAfter
+	}
+	return p.lateFor > insistAfter+p.extraTime()
 }
 
 // awaitAsked turns the note of step 1, if there is one, into a ping.
@@ -79,33 +116,62 @@ func (m *Mesh) receiveRelayedHeader(from uint64, payload []byte, _ any) {
 	}
 }
 
-// overlayHasTurn reports whether p has lately been reached directly. The overlay then gets an equal
-// turn, since it may be the direct connection that is broken.
-func (p *peer) overlayHasTurn(now time.Duration) bool {
-	until := p.directUntil.get()
-	return until != 0 && now < until+directFor
-}
-
-// lastAnsweredDirectly reports whether the latest frame that p has echoed was sent directly, and
-// those since then through the overlay. It is then the overlay that is broken.
-func (p *peer) lastAnsweredDirectly(now time.Duration) bool {
-	began := p.directUntil.get() - directFor
-	ended := max(p.directUntil.get(), p.asksDirectUntil.get())
-	return began <= p.echoed && p.echoed < ended && ended <= now
-}
-
-// bypass has p pinged and reached directly for a while, if a bypass is free.
-func (m *Mesh) bypass(p *peer, now time.Duration) {
+// bypassIfFree begins a bypass for a late echo, unless there have been too many.
+func (m *Mesh) bypassIfFree(p *peer, now time.Duration) {
 	slot := slices.IndexFunc(m.bypasses[:], func(s bypassSlot) bool { return s.node == p.id })
 	if slot < 0 {
 		slot = slices.IndexFunc(m.bypasses[:], func(s bypassSlot) bool { return now >= s.until })
 	}
-	if slot < 0 || m.isLink(p.id) {
-		return
+	if slot >= 0 && now >= p.trustedUntil && m.bypass(p, now) {
+		m.bypasses[slot] = bypassSlot{p.id, now + bypassKeptFor}
+	}
+}
+
+// bypass has p pinged, and reached directly for a while and until a probe returns. It reports whether that is new.
+func (m *Mesh) bypass(p *peer, now time.Duration) bool {
+	if m.isLink(p.id) || p.bypassed.Swap(true) {
+		return false
 	}
 	p.directUntil.set(now + directFor)
 	p.pings = true
-	m.bypasses[slot] = bypassSlot{p.id, now + bypassKeptFor}
+	m.probe(p, now)
+	return true
+}
+
+// The payloads of a pathProbe.
+const probeOut, probeBack = "o", "b"
+
+func (m *Mesh) probe(p *peer, now time.Duration) {
+	if isWanted := p.needsPings(now) || !p.owesEcho(); isWanted && now-p.probedAt >= probeEvery+p.extraTime() {
+		p.probedAt = now
+		m.sendProbe(p.contact, probeOut)
+	}
+}
+
+// sendProbe takes the way that labels would without a bypass. It keeps no contact active, so nobody probes a node for good.
+func (m *Mesh) sendProbe(to *contact, payload string) {
+	way := path{to.id}
+	if m.usesRelays.Load() {
+		if relayed := m.relayedPath(to, m.Runtime.Now()); relayed != nil {
+			way = relayed
+		}
+	}
+	m.putLabel(way, &label{kind: pathProbe, target: ToLane(0), payload: []byte(payload)})
+}
+
+func (m *Mesh) receiveProbe(from uint64, payload []byte, _ any) {
+	p := m.trunkTo(from)
+	if string(payload) == probeOut {
+		m.sendProbe(p.contact, probeBack)
+		return
+	}
+	if now := m.Runtime.Now(); p.bypassed.Swap(false) {
+		p.lateFor = 0
+		p.trustedUntil = now + directFor
+		if p.overdue(now, bypassAfter) { // The direct connection is no better, and may be the one that is broken.
+			p.directUntil.set(now)
+		}
+	}
 }
 
 // recentSenders are those whose latest labels this node has passed to their receiver. A busy sender may drop
@@ -120,7 +186,7 @@ func (s *recentSenders) add(node uint64) {
 	s.next = (s.next + 1) % len(s.nodes)
 }
 
-// reportUndeliverable is step 4.
+// reportUndeliverable is step 5.
 func (m *Mesh) reportUndeliverable(receiver *contact) {
 	t := &receiver.trunk
 	t.mu.Lock()
@@ -144,8 +210,9 @@ func (m *Mesh) receiveUndeliverable(_ uint64, payload []byte, _ any) {
 	p := m.trunkTo(receiver)
 	now := m.Runtime.Now()
 	m.awaitAsked(p, now)
-	if p.owesEcho() && !p.overlayHasTurn(now) {
-		m.bypass(p, now)
+	if p.owesEcho() {
+		p.trustedUntil = 0
+		m.bypassIfFree(p, now)
 	}
 	if p.pings {
 		m.activate(p)

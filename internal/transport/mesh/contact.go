@@ -30,7 +30,8 @@ type contact struct {
 
 	// askedAt is when the oldest label was relayed to it that no reply has followed; see bypass.go.
 	askedAt moment
-	// Labels go directly until directUntil by our own decision, and until asksDirectUntil by the other's.
+	// Labels go directly while it is bypassed and until directUntil by our own decision, and until asksDirectUntil by the other's.
+	bypassed                     atomic.Bool
 	directUntil, asksDirectUntil moment
 	// The control loop publishes these of the trunk: since when it has waited for an echo, and the latest round trip plus one.
 	trunkWaitingSince, trunkRoundTrip moment

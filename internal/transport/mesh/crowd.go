@@ -14,8 +14,8 @@ import (
 //
 //  1. A node is crowded if too many peers ask for direct frames, although one of its links works.
 //  2. It then answers them through the overlay, and says in each frame that it is crowded.
-//  3. A peer that hears this through the overlay begins no bypass to it for a while. So one that the overlay really does
-//     not reach goes on as before.
+//  3. A peer that hears this through the overlay begins no bypass to it for a while. One that the overlay really does
+//     not reach insists, and is answered directly.
 const (
 	largestCrowd = 2 * maxBypasses
 	// crowdedFor is long beside directFor, because the crowd may gather again as soon as it is over.

@@ -34,9 +34,9 @@ const (
 	maxDetours       = 4
 
 	// kindMask is for the kind's distance from Call.
-	kindMask       = 1<<3 - 1
-	labelStuckFlag = 1 << 3
-	labelOrderFlag = 1 << 4
+	kindMask       = 1<<4 - 1
+	labelStuckFlag = 1 << 4
+	labelOrderFlag = 1 << 5
 )
 
 // appendHead appends the body up to the payload.
@@ -50,7 +50,8 @@ func (l *label) appendHead(b []byte) []byte {
 	return b
 }
 
-func kindOf(body []byte) Kind { return Call + Kind(body[0]&kindMask) }
+// kindOf returns a kind that exists, whatever the body says.
+func kindOf(body []byte) Kind { return min(Call+Kind(body[0]&kindMask), kinds-1) }
 
 func parseBody(body []byte) (l label, ok bool) {
 	in := decoder{rest: body}

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -80,18 +79,7 @@ func TestABypassTakesAtMostOnePacketInEachBatchInterval(t *testing.T) {
 func TestEveryNodeOfARandomGraphHasAPath(t *testing.T) {
 	const size = 400
 	r := ringRig(size)
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 2 {
-		order := random.Perm(size)
-		for i := range order {
-			a := uint64(order[i] + 1)
-			b := uint64(order[(i+1)%size] + 1)
-			if !slices.Contains(r.overlay.Links(a), b) {
-				(*r.overlay)[a] = append(r.overlay.Links(a), b)
-				(*r.overlay)[b] = append(r.overlay.Links(b), a)
-			}
-		}
-	}
+	r.addRings(rand.New(rand.NewPCG(1, 2)), 2)
 	from := r.nodes[1]
 	for id := uint64(2); id <= size; id++ {
 		way := from.currentRoutes().to(id)

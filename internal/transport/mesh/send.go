@@ -230,7 +230,8 @@ func (m *Mesh) headerFor(p *peer, now time.Duration, hasMessages bool) header {
 		from: m.Self, to: p.id, channel: lane.Channel{Local: m.id, Remote: p.lane}, lanes: m.Lanes, assumed: p.assumed,
 		boot: m.Boot, sent: now, echoBoot: p.boot, echo: p.sent, held: now - p.sentHeardAt, gaps: p.gaps, order: m.Order(),
 		asksEcho: hasMessages || p.pings, hurries: p.pings && m.relays() && p.nearFor == 0,
-		asksDirect: now < p.directUntil.get(), crowded: now < m.crowdedUntil.get(), condition: m.condition(),
+		asksDirect: p.wantsDirect(now), insists: p.bypassed.Load() && p.isUnreached(now),
+		crowded: now < m.crowdedUntil.get(), condition: m.condition(),
 	}
 	if h.asksEcho {
 		p.await(now, now)

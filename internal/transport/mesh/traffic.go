@@ -6,7 +6,8 @@ import "sync/atomic"
 var kindNames = [kinds]string{
 	Raft: "raft", Probe: "probe", Chunk: "chunk", LogStream: "log_stream", MoveProgress: "move_progress", WriteSet: "write_set",
 	Comparison: "comparison", ReadAhead: "read_ahead", Leases: "leases", Arbitration: "arbitration", Call: "call", Reply: "reply", Gossip: "gossip", Demand: "demand",
-	Supply: "supply", Report: "report", relayedHeader: "ping", undeliverable: "undeliverable", piece: "piece", pieceReceived: "piece_received",
+	Supply: "supply", Report: "report", relayedHeader: "ping", undeliverable: "undeliverable", pathProbe: "path_probe",
+	piece: "piece", pieceReceived: "piece_received",
 }
 
 // traffic counts what one lane has sent, or what the readers have passed on.
