@@ -42,8 +42,9 @@ type membership struct {
 
 	// inFlight has the subjects of the calls that are under way, or have ended within resendAfter.
 	inFlight map[string]bool
-	// silences counts how often in a row each node was found silent.
-	silences map[uint64]int
+	// silences counts how often in a row each node was found silent, and catalogAnswers the pings that were answered since the last watch.
+	silences       map[uint64]int
+	catalogAnswers int
 	// givenUp counts how often this node has had each other one given up since it last heard from that.
 	givenUp map[uint64]int
 }
@@ -77,27 +78,37 @@ func (s *membership) correctListing() {
 	}
 }
 
-// watch gives up on a neighbour that has been silent for too long. Only a node that leads a group may
-// do so, since it is in touch with a quorum and so is not the one that is cut off. Any node may give up
-// one that has been emptied, because that moves no data, and all the neighbours of such a node may be empty too.
+// watch gives up on a neighbour that has been silent for too long, whatever either node holds or leads. A silence counts only
+// while the catalog answers, so a node that is cut off itself gives nobody up.
 func (s *membership) watch() {
 	s.correctListing()
 	before := s.silences
 	m := s.catalog.Map()
 	s.silences = map[uint64]int{}
-	leads := s.leads()
+	answers := s.catalogAnswers
+	s.catalogAnswers = 0
 	for _, node := range s.neighbours() {
 		if s.givenUp[node] > 0 && !m.Member(node).Gone && !s.mesh.Dead(node) {
 			delete(s.givenUp, node)
 		}
-		if m.Member(node).Gone || !leads && !isEmptied(m, node) || !s.mesh.Dead(node) {
+		if m.Member(node).Gone || s.replaceAfter == 0 && !isEmptied(m, node) || !s.mesh.Dead(node) {
 			continue
 		}
-		s.silences[node] = before[node] + 1
+		s.silences[node] = before[node] + answers
 		if s.silentForTooLong(m, node) {
 			s.giveUp(node)
 		}
 	}
+	if len(s.silences) > 0 {
+		s.pingCatalog()
+	}
+}
+
+func (s *membership) pingCatalog() {
+	s.router.Send(&router.Request{
+		To: router.Catalog, Kind: wire.Call_PING, Deadline: s.runtime.Now() + 2*watchEvery,
+		OnAnswer: func(*wire.Reply) { s.catalogAnswers++ }, OnFailure: func(router.Failure) {},
+	})
 }
 
 func (s *membership) giveUp(node uint64) {
@@ -127,10 +138,6 @@ func (s *membership) silentForTooLong(m *catalog.Map, node uint64) bool {
 
 func isEmptied(m *catalog.Map, node uint64) bool {
 	return m.Member(node).Draining && !m.Needs(node)
-}
-
-func (s *membership) leads() bool {
-	return slices.ContainsFunc(s.hosts.Status(), func(r replica.Status) bool { return r.Leading })
 }
 
 // finishMove tells the catalog once every successor of a move has a leader. Each is then on a quorum of

@@ -25,22 +25,32 @@ func isNew(member *record.Member) bool { return member.Cell == 0 }
 // be sent a share of the data anyway, and that had better be the share which is short of a replica.
 // No more nodes are given up than have joined, so an outage during a join does not set the whole
 // cluster moving.
-func (m *Map) replaceSilent(silent map[uint64]bool) (givenUp []*record.Member) {
-	active := m.active()
+func (m *Map) replaceSilent(silent map[uint64]bool) []*record.Member {
+	isIdle := func(member *record.Member) bool { return !m.Needs(member.Id) }
+	return append(replaceAmong(m.active(), isNew, silent), replaceAmong(m.onlyArbiters(), isIdle, silent)...)
+}
+
+// replaceAmong is replaceSilent for the members of one role.
+func replaceAmong(members []*record.Member, isSpare func(*record.Member) bool, silent map[uint64]bool) (givenUp []*record.Member) {
 	spares := 0
-	for _, member := range active {
-		if isNew(member) && !silent[member.Id] {
+	for _, member := range members {
+		if isSpare(member) && !silent[member.Id] {
 			spares++
 		}
 	}
-	for _, member := range active {
-		if silent[member.Id] && !isNew(member) && len(givenUp) < spares {
+	for _, member := range members {
+		if silent[member.Id] && !isSpare(member) && len(givenUp) < spares {
 			gone := proto.CloneOf(member)
 			gone.Gone = true
 			givenUp = append(givenUp, gone)
 		}
 	}
 	return givenUp
+}
+
+// onlyArbiters returns the nodes that are to stay, and to hold no replicas.
+func (m *Map) onlyArbiters() []*record.Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), func(member *record.Member) bool { return isActive(member) || !isStaying(member) })
 }
 
 // active returns the nodes that are to hold replicas.

@@ -70,8 +70,18 @@ func (r *rebalancer) run() {
 	if r.tick%recheckRoomTicks == 0 {
 		r.liveness.recheck(r.current, r.liveness.full, planAgain)
 	}
+	if r.tick == r.lastChange+quietTicks {
+		r.checkArbiters(planAgain)
+	}
 	if !r.waiting && !r.proposeLostChange() {
 		r.advance(nil)
+	}
+}
+
+// checkArbiters finds out whether a node that has joined as an arbiter has a silent one to replace. No plan would ask that.
+func (r *rebalancer) checkArbiters(done func()) {
+	if arbiters := r.current.onlyArbiters(); len(arbiters) > 1 {
+		r.liveness.check(replicaSet(arbiters).ids(), done)
 	}
 }
 
