@@ -18,4 +18,4 @@ P9 forbids both, since neither request addresses the other instance. The parent'
 
 **Test.** `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard/status_test.go` was expected to fail.
 
-**Mended.** Safety comes before P9, so under cluster version 4 [the child's reply waits](../2027-01-10-no-timeout-on-safety.md) without a limit again. What remains is a delay, [child-incident-waits-for-parent](2027-01-10-child-incident-waits-for-parent.md). `TestAParentThatWasCutOffShowsItsChildsAcknowledgedIncident` in `internal/shard` shows it.
+**Mended.** Safety comes before P9, so under cluster version 4 [the child's reply waits](../2027-01-10-no-timeout-on-safety.md) without a limit again. That broke P9, so cluster version 5 [lets this member lag](2027-01-10-child-incident-waits-for-parent.md) like a view.

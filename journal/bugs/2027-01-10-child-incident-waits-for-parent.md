@@ -2,10 +2,15 @@
 
 **Found by** the fix of [parent-incident-lags-outage](2027-01-09-parent-incident-lags-outage.md), whose price it is.
 
-**How it shows.** A job of a spread child fails for the last time while the parent's shard has no quorum. The incident is raised at once, but the request gets 504 until that shard is back. So does the resolution of the child's last incident. The request does not address the parent, so that breaks P9.
+**How it showed.** A job of a spread child failed for the last time while the parent's shard had no quorum. The incident was raised at once, but the request got 504 until that shard was back. So did the resolution of the child's last incident. The request does not address the parent, so that breaks P9.
 
-**Proof that no fix exists.** Cut the two shards off from each other, each with its quorum and its clients. In one run the child's failure is acknowledged, and in the other there is none. The parent's shard sees the same in both, and so answers a later read of `hasIncident` alike, which is wrong in one of them.
-So either the child's request or the parent's read has to wait. To let reads wait would make each read, search and count of an instance with spread children need all their shards, also on a healthy network. To let the request wait costs only those that change `hasIncident`.
+**Cause.** The reply waited for the report to the parent without a limit, so that the parent's `hasIncident` would be linearizable.
 
-**Tests.** `TestAChildsIncidentIsAcknowledgedWhileTheShardOfItsParentIsDown` in `internal/shard/status_test.go` is expected to fail. It requires that the incident is raised, and that a failure with retries left is acknowledged.
-`TestAChildsIncidentIsAcknowledgedOnlyOnceTheShardOfItsParentIsBack` in `internal/testing/sim` checks the replies, and that the parent is right as soon as the repeat is acknowledged.
+**Something must give way.** Cut the two shards off from each other, each with its quorum and its clients. In one run the child's failure is acknowledged, and in the other there is none. The parent's shard sees the same in both, and so answers a later read of `hasIncident` alike.
+So the child's request waits, or the parent's read does, or that member lags. The brief lets views lag, and forbids the other two. The parent's answer still reflects its own journal at the version that it names.
+
+**Fix.** The reply waits for the report for half a second at most. We kept that short wait because [root-hides-incident](2027-01-09-root-hides-incident.md) would otherwise return on a healthy cluster.
+
+**Cost.** While the parent's shard is down, such a request takes half a second. A parent that is cut off shows the change late, as in [parent-incident-lags-outage](2027-01-09-parent-incident-lags-outage.md), and the manual says so. Each such report stores one task.
+
+**Tests.** `TestAChildsIncidentIsAcknowledgedWhileTheShardOfItsParentIsDown`, in `internal/shard` and in `internal/testing/sim`.

@@ -250,7 +250,7 @@ func TestAStartThatIsInDoubtStaysWithItsShard(t *testing.T) {
 	})
 }
 
-func TestAChildsIncidentIsAcknowledgedOnlyOnceTheShardOfItsParentIsBack(t *testing.T) {
+func TestAChildsIncidentIsAcknowledgedWhileTheShardOfItsParentIsDown(t *testing.T) {
 	t.Parallel()
 	withDoomedCell(t, "", func(d doomedCell) {
 		d.deploy(sketched("fleet", "legs: callActivity; call long; each x =for i in 1..12 return i\nstart -> legs"))
@@ -269,12 +269,11 @@ func TestAChildsIncidentIsAcknowledgedOnlyOnceTheShardOfItsParentIsBack(t *testi
 		}
 		d.mustAnswerWithin(atOnce, d.outsiders[0], failure(jobs[0], 2), api.Code_OK)
 		for _, job := range jobs[1:] {
-			d.mustAnswerWithin(8*time.Second, d.outsiders[0], failure(job, 0), api.Code_UNKNOWN)
+			d.mustAnswerWithin(750*time.Millisecond, d.outsiders[0], failure(job, 0), api.Code_OK)
 			d.must(d.describe(job.InstanceKey).Summary.HasIncident, "the failure has not taken effect")
 		}
 		mend()
-		repeat := d.sendUntilAnswered(failure(jobs[1], 0), d.outsiders...)
-		d.must(repeat.Code == api.Code_OK, "the repeat got %v", repeat)
+		d.sleep(10 * time.Second)
 		shown := d.command(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: parent}}})
 		d.must(shown.GetInstance().Summary.HasIncident, "the parent of %d failed jobs shows no incident", len(jobs))
 	})
