@@ -23,6 +23,8 @@ type Inventory struct {
 	DedupWindows DedupWindows
 	// Digest changes whenever the rest does.
 	Digest uint64
+
+	catalogVersion uint64
 }
 
 // DedupWindows describe a cluster's setting dedup-window. A request id is kept for that of the time at which it was stored.
@@ -43,6 +45,8 @@ type DeployedVersion struct {
 
 // Inventory returns one that reflects all deployments and deletions that were acknowledged before the call. If that is
 // the same as known, which may be empty, it takes one short request.
+//
+// While the catalog is down, it reflects those that did not name the answering node as unreached, and is never older than known.
 func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, error) {
 	var read Inventory
 	op := &api.Search{Kind: api.Search_DEFINITIONS, Inventory: true, Limit: 1}
@@ -54,11 +58,11 @@ func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, err
 			return Inventory{}, err
 		case page.GetDigest() == 0:
 			return Inventory{}, newError(req, api.Failure(api.Code_UNAVAILABLE, "the node runs an earlier release, which has no inventory: finish the upgrade"), false, nil)
-		case page.Digest == known.Digest:
+		case page.Digest == known.Digest, len(page.GetCoverage().GetMissingShards()) > 0 && resp.CatalogVersion < known.catalogVersion:
 			return known, nil
 		case op.From == nil:
 			w := page.DedupWindows
-			read = Inventory{Digest: page.Digest, DedupWindows: DedupWindows{
+			read = Inventory{Digest: page.Digest, catalogVersion: resp.CatalogVersion, DedupWindows: DedupWindows{
 				Present: time.Duration(w.GetPresent()) * time.Millisecond, Shortest: time.Duration(w.GetShortest()) * time.Millisecond, ChangedAt: time.UnixMilli(w.GetChangedAt()),
 			}}
 		case page.Digest != read.Digest:

@@ -43,7 +43,30 @@ func withCatalogVersion(response *api.Response, m *catalog.Map) *api.Response {
 	return response
 }
 
+// readInventory serves the inbound connectors, which go on while the catalog is down, as starts do. It then answers from the
+// node's cache, and says so. That lacks only a deployment whose reply has named the node as unreached.
+func (f *Frontend) readInventory(op *api.Search, done func(*api.Response)) {
+	f.Loop.Post(func() {
+		if !f.Gossip.CatalogIsDown() {
+			f.readCatalog(definitionSearchFlow, op.SizeVT(), func(m *catalog.Map) *api.Response { return f.matchingDefinitions(m, op) }, done)
+		} else if finish := f.admitLocalRead(op.SizeVT(), done); finish != nil {
+			m := f.Catalog.Map()
+			f.localReads.run(definitionSearchFlow, op.SizeVT(), func() *api.Response {
+				response := withCatalogVersion(f.matchingDefinitions(m, op), m)
+				if page := response.GetFound(); page != nil {
+					page.Coverage = &api.Coverage{MissingShards: []uint64{m.Catalog.Id}}
+				}
+				return response
+			}, finish)
+		}
+	})
+}
+
 func (f *Frontend) searchDefinitions(op *api.Search, done func(*api.Response)) {
+	if op.Inventory && op.Kind == api.Search_DEFINITIONS && op.MinCatalogVersion == 0 {
+		f.readInventory(op, done)
+		return
+	}
 	f.readCatalog(definitionSearchFlow, op.SizeVT(), func(m *catalog.Map) *api.Response {
 		if m.Version() < op.MinCatalogVersion {
 			return api.Failure(api.Code_INVALID_ARGUMENT, "minPosition names version %d of the catalog, which is at %d: send a position that this cluster gave",

@@ -76,6 +76,8 @@ type Gossip struct {
 	// that came after it was sent, and so need another.
 	refreshing bool
 	next       []func(ok bool)
+	// missedCatalog says that the latest refresh has failed, and searching that CatalogIsDown has a ping under way.
+	missedCatalog, searching bool
 
 	verification verification
 	// shared has the node's sharedShards of one map, which each message needs.
@@ -251,6 +253,17 @@ func (g *Gossip) PollMembers() (unsure []uint64, mustWait bool) {
 	return unsure, len(unsure) > 0 || g.Bootstrap.latestCatalog > m.Catalog.Id || mayHaveMembers
 }
 
+// CatalogIsDown reports whether the catalog has been found without a quorum, by a node that is not simply cut off itself.
+// The search that finds it out goes on for as long as somebody calls this.
+func (g *Gossip) CatalogIsDown() bool {
+	if g.missedCatalog && !g.searching {
+		g.searching = true
+		ping := &router.Request{To: router.Catalog, Kind: wire.Call_PING, FailFast: true}
+		g.Router.Send(ping.Regardless(func() { g.searching = false }))
+	}
+	return g.Router.Down(router.Catalog) && slices.ContainsFunc(g.Router.Neighbours(), func(node uint64) bool { return !g.Mesh.Suspect(node) })
+}
+
 // Refresh brings the cache up to the catalog's current version, and tells done whether it could.
 func (g *Gossip) Refresh(done func(ok bool)) {
 	g.next = append(g.next, done)
@@ -265,6 +278,7 @@ func (g *Gossip) refresh() {
 	g.refreshing = true
 	g.next = nil
 	finish := func(ok bool) {
+		g.missedCatalog = !ok
 		for _, done := range waiting {
 			done(ok)
 		}

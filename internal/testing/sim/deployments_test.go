@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -237,4 +238,29 @@ func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheInventoryIsServedWhileTheCatalogIsDownButNotByANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "9-nodes", func(t *testing.T, seed uint64) {
+		runScript(t, reliablePlan(seed, 9), func(w *world) {
+			inventory := &api.Request{Op: &api.Request_Search{Search: &api.Search{Kind: api.Search_DEFINITIONS, Inventory: true, Limit: 1}}}
+			digest := w.command(inventory).GetFound().GetDigest()
+			keepers := w.groups()[0].nodes
+			rest := w.others(keepers...)
+			w.stopAll(record.Kill, keepers[:2+seed%2]...)
+			w.sever(rest[:1], w.others(rest[0]))
+			all(w, rest, func(via *node) {
+				for end := w.now + 10*time.Second; w.now < end; w.sleep(time.Second) {
+					w.exchange(via, inventory)
+				}
+				if via == rest[0] {
+					w.mustAnswerWithin(7*time.Second, via, inventory, api.Code_UNAVAILABLE)
+					return
+				}
+				page := w.mustAnswerWithin(atOnce, via, inventory, api.Code_OK).GetFound()
+				w.must(page.Digest == digest && len(page.Coverage.GetMissingShards()) == 1, "%s answers %v", via, page)
+			})
+		})
+	})
 }
