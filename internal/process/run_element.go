@@ -45,6 +45,9 @@ func (r *Runner) arrive(a arrival) {
 func (r *Runner) prepare(t *token) *failure {
 	r.resetScope(t)
 	r.staged = r.staged[:0]
+	if f := r.mayPass(t, false); f != nil {
+		return f
+	}
 	if t.listeners.stage == starting {
 		return nil // The inputs were written before the first listener ran.
 	}
@@ -164,6 +167,9 @@ func (r *Runner) depart(t *token) {
 // emits nothing if any of that fails. While an end listener is left, it runs that instead of completing.
 // opened has the events for which t's scope begins to wait once the outputs are written.
 func (r *Runner) leave(t *token, opened []*bpmn.Element) (f *failure) {
+	if f := r.mayPass(t, true); f != nil {
+		return f
+	}
 	if at, listener := t.nextEndListener(); listener != nil {
 		return r.runEndListener(t, at, listener, opened)
 	}

@@ -60,6 +60,9 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 	leaving := t.incident.leaving
 	isPlaceholder := t.isPlaceholder()
 	standsIn := t.standsIn()
+	if t.incident.kind == enginePanic && r.Quarantine != nil {
+		r.Quarantine.Retry(inst)
+	}
 	r.begin(inst, &c)
 	r.emitAbout(t, &event{kind: incidentResolved, key: req.IncidentKey})
 	if lacksRetries {
@@ -104,6 +107,8 @@ var (
 // reasonToStop returns nil if the run may go on.
 func (r *Runner) reasonToStop(diskFull bool) *failure {
 	switch {
+	case r.isQuarantined():
+		return &stoppedForPanic
 	case diskFull:
 		return &stoppedForDisk
 	case r.stopped || r.RunWork() >= cmp.Or(r.Limits.Run, MaxRunWork):

@@ -125,6 +125,10 @@ type Runner struct {
 	Limits Limits
 	// WallsAhead is how far the wall clocks are ahead of the causes' times. A duration runs from the later of the two.
 	WallsAhead int64
+	// Quarantine may be nil.
+	Quarantine Quarantine
+	// Stepping is the instance of the latest step, until the host has stored that and cleared this.
+	Stepping *Instance
 
 	host Host
 	// earlierWork is the work that counts in Work, but not against the current step's budget.
@@ -197,6 +201,7 @@ func (r *Runner) Work() int { return r.earlierWork + r.work }
 func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.earlierWork += r.work
 	r.inst = inst
+	r.Stepping = inst
 	r.now = c.Time
 	r.work = 0
 	r.evaluated = 0

@@ -107,6 +107,7 @@ const (
 	pathsDeferred           = "PATHS_DEFERRED"
 	diskNearlyFull          = "DISK_NEARLY_FULL"
 	runTooLong              = "RUN_TOO_LONG"
+	enginePanic             = "ENGINE_PANIC"
 	waitStranded            = "WAIT_STRANDED"
 )
 
@@ -123,7 +124,7 @@ type incident struct {
 
 // isStopped reports whether t, which may be nil, has the incident of a run that was stopped.
 func (t *token) isStopped() bool {
-	return t != nil && t.incident != nil && (t.incident.kind == diskNearlyFull || t.incident.kind == runTooLong)
+	return t != nil && t.incident != nil && (t.incident.kind == diskNearlyFull || t.incident.kind == runTooLong || t.incident.kind == enginePanic)
 }
 
 // isPlaceholder reports whether t, which may be nil, is the placeholder of deferred paths.

@@ -23,19 +23,23 @@ import (
 // The rows of its waits cannot be found without loading it, so each part deletes such a row when it
 // meets one.
 
-// maxSetAsideCommands bounds the list in the shard's meta row. The oldest identity is forgotten.
+// maxSetAsideCommands bounds the list in the shard's meta row. The oldest identities are forgotten, but only after the entry that they were for.
 const maxSetAsideCommands = 64
 
-// A Suspect is what the shard was working on. Either part may be zero.
+// A Suspect is what the shard was working on. Any part may be zero.
 type Suspect struct {
 	// Command is the identity of the request or the envelope that was being applied.
 	Command uint64
 	// Instance is the stored instance that was used last.
 	Instance uint64
+	// Order is what may get the shard past the panic without an operator, or nil.
+	Order *record.Quarantine
 }
 
-// Suspect is called after a panic, to tell the operator what could be set aside.
-func (s *Shard) Suspect() Suspect { return Suspect{identity(s.running), s.instances.LastUsed} }
+// Suspect is called after a panic, to say what could be put in quarantine or set aside.
+func (s *Shard) Suspect() Suspect {
+	return Suspect{identity(s.running), s.instances.LastUsed, quarantines{s}.orderFor(s.Runner.Stepping, s.running)}
+}
 
 // identity returns a number below 2^63 that a request or an envelope has in common only with its
 // repeats. It is zero for the shard's own commands, which are all alike.
@@ -66,11 +70,18 @@ func (s *Shard) answerSetAside(cmd *record.Command) (_ Result, isSetAside bool) 
 }
 
 func (s *Shard) setAside(order *record.SetAside) {
+	s.isOrdering = true
 	if order.Command != 0 && !slices.Contains(s.Meta.SetAside, order.Command) {
-		list := append(s.Meta.SetAside, order.Command)
-		s.Meta.SetAside = list[max(0, len(list)-maxSetAsideCommands):]
+		s.Meta.SetAside = append(s.Meta.SetAside, order.Command)
 	}
 	if s.instances.SetAside(order.Instance) {
 		s.callTrees.WakeRunOf(order.Instance)
+	}
+}
+
+// forgetSetAside is called as a commit ends.
+func (s *Shard) forgetSetAside() {
+	if excess := len(s.Meta.SetAside) - maxSetAsideCommands; excess > 0 && !s.isOrdering {
+		s.Meta.SetAside = s.Meta.SetAside[excess:]
 	}
 }

@@ -59,3 +59,14 @@ func TestAnEnvelopeThatIsSetAsideIsConfirmedWithoutEffect(t *testing.T) {
 	c.settle()
 	require.Equal(t, api.State_ACTIVE, c.describe(key).Summary.State)
 }
+
+func TestAllTheCommandsThatAreSetAsideForOneEntryStayOutOfIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\nstart -> work")
+	first := c.command("a", "k1", start("p", "", nil))
+	for n := range uint64(2 * maxSetAsideCommands) {
+		c.commit(c.shards[0], &record.Command{SetAside: &record.SetAside{Command: identity(first) + 2*n}})
+	}
+	require.Equal(t, api.Code_INVALID_STATE, c.submit(first).Code)
+	require.Len(t, c.shards[0].Meta.SetAside, maxSetAsideCommands)
+}

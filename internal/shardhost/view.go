@@ -2,6 +2,8 @@ package shardhost
 
 import (
 	"time"
+
+	"github.com/millrace-io/millrace/internal/view"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	viewEvery = 250 * time.Millisecond
 	// viewPause follows each slice of catching up or rebuilding.
 	viewPause = 2 * time.Millisecond
+	// maxViewPanics pause the view, so that the shard can go on without its searches.
+	maxViewPanics = 2
 )
 
 // scheduleView arranges for the view to advance, if it has anything to do.
@@ -37,7 +41,7 @@ func (h *Host) scheduleViewAfter(pause time.Duration) {
 func (h *Host) advanceView() {
 	isDeferrable := h.View.Busy() && !h.View.Behind()
 	began := h.Runtime.Now()
-	h.View.Advance()
+	h.UpdateView((*view.View).Advance)
 	pause := viewPause
 	if isDeferrable {
 		pause = max(pause, h.Env.PauseAfter(h.Runtime.Now()-began))

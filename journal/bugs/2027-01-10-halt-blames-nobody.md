@@ -1,6 +1,6 @@
 # A halt in a child's first step blames nobody
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+An independent check of `7db3989f` found this on real nodes. Its report follows, with the lines and script names of that time.
 
 **Promise:** O15. **Script:** `halt_blames_nobody.py`. It showed in 2 of 2 runs.
 
@@ -10,4 +10,4 @@ A timer leads one parent to a call, and the child panics. The status asks for a 
 
 **Fix.** Report the root of the call tree whose turn it is, and the definition.
 
-**Test.** The repository has none yet.
+**What was done.** A panic now blames the instance whose step was running, even before it is stored, and [puts it in quarantine](../2027-01-10-quarantine.md). The case `child` of `TestAPanicInAStepCostsOnlyItsInstancesAndLosesNoInput` shows it.

@@ -1,6 +1,6 @@
 # `set-aside` forgets commands
 
-An independent check of `7db3989f` found this on real nodes, and it is still open. Its report follows, with the lines and script names of that time.
+An independent check of `7db3989f` found this on real nodes. Its report follows, with the lines and script names of that time.
 
 **Promise:** O15. **Script:** `set_aside_forgets_commands.py`. It showed in 2 of 2 runs.
 
@@ -11,4 +11,4 @@ three times over. A start has no stored instance, so `--instance` is no way out.
 
 **Fix.** Keep them as rows for a dedup window.
 
-**Test.** The repository has none yet.
+**What was done.** The list is cut only after the entry that the orders were for, and [a quarantine](../2027-01-10-quarantine.md) needs no such orders. `TestAllTheCommandsThatAreSetAsideForOneEntryStayOutOfIt` shows it.

@@ -12,4 +12,4 @@ By the code, no later order can help, and a mended build will run this one and s
 
 **Fix.** Call `Shard.Reload` before an order, so that it depends on the rows alone. Let a later order withdraw one that has panicked.
 
-**Test.** The repository has none yet.
+**What was done.** An order now runs on empty caches, which ends the case that was seen. That has no test, since the panic that showed it is gone. An order still cannot be withdrawn.

@@ -35,7 +35,7 @@ import (
 //     applying anything. It still votes and stores the log, and it may lead, but serves no client.
 //  3. Other panics that recur make it rest in the same way, for a time that doubles.
 //  4. A halted replica goes on when its node is restarted, perhaps with a fixed build, or when
-//     the log brings an operator's override; see below.
+//     the log brings an override; see below.
 
 const (
 	firstRest, longestRest = time.Second, 30 * time.Second
@@ -50,8 +50,8 @@ const PanicMessage = "a replica has met a panic: its node goes on"
 
 // A Suspecter is a StateMachine that can say what it was doing when it panicked.
 type Suspecter interface {
-	// Suspect returns a sentence for the operator, or nothing. It must not use the store.
-	Suspect() string
+	// Suspect returns a sentence for the operator, and an override that may get past the panic. Either may be empty. It must not use the store.
+	Suspect() (advice string, override []byte)
 }
 
 // A panicReport describes one panic.
@@ -59,6 +59,7 @@ type panicReport struct {
 	// entry is the index of the log entry that was being applied, or zero.
 	entry          uint64
 	cause, suspect string
+	override       []byte
 }
 
 type applyState int
@@ -126,7 +127,7 @@ func (b *breaker) whyNotReady() string {
 func (a *applier) panicked(cause any) {
 	report := panicReport{entry: a.applyingIndex, cause: fmt.Sprintf("%.*s", maxCause, fmt.Sprint(cause))}
 	if m, ok := a.machine.(Suspecter); ok {
-		report.suspect = m.Suspect()
+		report.suspect, report.override = m.Suspect()
 	}
 	a.replica.logger.Error(PanicMessage, "entry", report.entry, "cause", fmt.Sprint(cause), "suspect", report.suspect, "stack", string(debug.Stack()))
 	a.closed = true
@@ -190,7 +191,7 @@ func (l *gatedLoop) release() {
 	l.held = nil
 }
 
-// An override is an operator's command that a machine runs just before an entry that is already in
+// An override is a command that a machine runs just before an entry that is already in
 // the log, so that this entry no longer panics.
 //
 // The problem: all replicas must change course alike, while none of them can apply its log.
@@ -203,6 +204,7 @@ func (l *gatedLoop) release() {
 //  1. Halted replicas still elect a leader and commit entries. The leader appends the override to
 //     the log, naming the entry at which it has halted. It does so only if every replica that it
 //     can reach has halted too, because one that has got further may have answered clients.
+//     An operator can vouch for the others. The machine's own override needs all replicas to have halted at that entry.
 //  2. Each replica looks for overrides among the committed entries, even while it is halted. One
 //     that finds a new one is reopened, and runs the command before the entry that it names.
 //  3. That leaves a marker row, so a checkpoint or a snapshot between the two entries carries it.
@@ -268,8 +270,20 @@ func (o *overrides) search(e *raftpb.Entry) bool {
 
 func (r *Replica) searchForOverride(e *raftpb.Entry) {
 	if r.overrides.search(e) {
-		r.logger.Warn("an operator's override is in the log", "index", e.GetIndex())
+		r.logger.Warn("an override is in the log", "index", e.GetIndex())
 		r.breaker.retry(r.host.Runtime.Now())
+	}
+}
+
+// tickOverride has a leader log the override that its machine has named.
+func (rn *raftNode) tickOverride() {
+	b := &rn.replica.breaker
+	if b.state != halted || b.last.override == nil {
+		return
+	}
+	mayHavePassed := func(node uint64) bool { return !rn.peerTraits[node].hasHaltedAt(b.last.entry) }
+	if !slices.ContainsFunc(rn.replica.others(), mayHavePassed) {
+		rn.serveOverride(b.last.override, func(*wire.Reply) {})
 	}
 }
 

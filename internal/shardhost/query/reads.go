@@ -384,16 +384,16 @@ func (r *Reader) newIndexRead(minPosition []*api.Progress, reply replica.Reply) 
 
 // indexIsReady first lets the view catch up.
 func (r *indexRead) indexIsReady() bool {
-	if !r.ViewPaused && !r.View.Reflects(r.change) {
-		r.View.Follow()
+	if !r.View.Reflects(r.change) {
+		r.UpdateView((*view.View).Follow)
 	}
 	return r.View.Reflects(r.change)
 }
 
 // statisticsAreReady first lets them catch up.
 func (r *indexRead) statisticsAreReady() bool {
-	if !r.ViewPaused && !r.View.StatisticsReflect(r.change) {
-		r.View.FollowStatistics()
+	if !r.View.StatisticsReflect(r.change) {
+		r.UpdateView((*view.View).FollowStatistics)
 	}
 	return r.View.StatisticsReflect(r.change)
 }

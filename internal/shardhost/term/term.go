@@ -28,8 +28,8 @@ type Replica struct {
 	Loop    loop.Loop
 	Shard   *shard.Shard
 	View    *view.View
-	// ViewPaused says that an operator has stopped the view.
-	ViewPaused bool
+	// ViewPaused says that an operator or its own panics have stopped the view, and inView that it is being updated.
+	ViewPaused, inView bool
 	// OnWork, if set, is told what the replica's work has cost.
 	OnWork func(flow.Work)
 }
@@ -73,3 +73,15 @@ func (t *Term) ProposeEncoded(ticket flow.Ticket, command []byte, done func(ok b
 		}
 	})
 }
+
+// UpdateView calls a method by which the view takes in steps, unless it is paused.
+func (r *Replica) UpdateView(update func(*view.View)) {
+	if !r.ViewPaused {
+		r.inView = true
+		update(r.View)
+		r.inView = false
+	}
+}
+
+// ViewPanicked is called after a panic, and reports whether that was in UpdateView.
+func (r *Replica) ViewPanicked() bool { return r.inView }

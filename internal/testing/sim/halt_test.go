@@ -99,13 +99,15 @@ func TestAPanicHaltsOneShardUntilItsCauseIsSetAside(t *testing.T) {
 			others := w.startWaiters()
 			instance, shard := w.plantBug(timer)
 
-			// A request makes all replicas panic. They stay halted, and the other shards go on.
+			// A request makes the replicas panic. They stay halted while the third is away, and the other shards go on.
+			restart := w.stop(record.Kill, w.nodes[2])
+			w.sleep(5 * time.Second)
 			cancel := func() *api.Request {
 				return requestFor(record.Request{Op: record.Cancel, ID: "fatal", Target: record.Key(instance)})
 			}
 			e, _ := w.exchange(w.nodes[0], cancel())
 			w.must(e.Status == http.StatusGatewayTimeout, "the fatal request got %s", e)
-			whyNotReady := w.awaitHalt(10*time.Second, shard, w.nodes)
+			whyNotReady := w.awaitHalt(10*time.Second, shard, w.nodes[:2])
 			w.must(strings.Contains(whyNotReady, "unreadable row"), "%q does not give the cause", whyNotReady)
 			panics := w.nodes[0].panics()
 			for _, c := range others {
@@ -115,12 +117,13 @@ func TestAPanicHaltsOneShardUntilItsCauseIsSetAside(t *testing.T) {
 			}
 			w.stop(record.Kill, w.nodes[1])()
 			w.sleep(20 * time.Second)
-			w.awaitHalt(time.Second, shard, w.nodes)
+			w.awaitHalt(time.Second, shard, w.nodes[:2])
 			w.must(w.nodes[0].panics() == panics, "a halted replica keeps panicking")
 
 			// The request is set aside, also for a replica that is restarted before its next checkpoint.
-			w.mustSetAside(w.nodes[2], shard, &shardrecord.SetAside{Command: w.named(whyNotReady, "--command")})
+			w.mustSetAside(w.nodes[1], shard, &shardrecord.SetAside{Command: w.named(whyNotReady, "--command")})
 			w.stop(record.Kill, w.nodes[0])()
+			restart()
 			w.awaitReady()
 			e, _ = w.ask(cancel())
 			w.must(e.Status == http.StatusConflict, "the repeat of the fatal request got %s", e)
@@ -129,7 +132,7 @@ func TestAPanicHaltsOneShardUntilItsCauseIsSetAside(t *testing.T) {
 			// The instance's timer halts the shard again. It is set aside while one replica is away.
 			whyNotReady = w.awaitHalt(timer, shard, w.nodes)
 			w.must(w.named(whyNotReady, "--instance") == instance, "%q does not name instance %d", whyNotReady, instance)
-			restart := w.stop(record.Kill, w.nodes[2])
+			restart = w.stop(record.Kill, w.nodes[2])
 			w.mustSetAside(w.nodes[0], shard, &shardrecord.SetAside{Instance: instance})
 			w.mustKeep(others)
 			restart()
