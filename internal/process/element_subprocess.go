@@ -37,6 +37,10 @@ func (r *Runner) scopeKey(element *bpmn.Element) uint64 {
 // open is depart for a start event. A scope's event subprocesses begin to wait only then, so that they see the trigger's
 // variables and what the start event has mapped. Until that has succeeded, an incident is not one of leaving.
 func (r *Runner) open(start *token) {
+	if r.isQuarantined() { // The scope's input mappings come before leave.
+		r.raise(start, &stoppedForPanic)
+		return
+	}
 	scope := start.parent
 	entered, f := r.enterByStartEvent(start)
 	if entered {

@@ -6,7 +6,7 @@ func bareUsual(r *Response, tenant string) *Response {
 	if r.Detail != "" || r.Tenant != "" {
 		return nil
 	}
-	bare := &Response{Tag: r.Tag, Code: r.Code, Key: r.Key, ExpiredPosition: r.ExpiredPosition, CatalogVersion: r.CatalogVersion, Tenant: tenant}
+	bare := &Response{Tag: r.Tag, Code: r.Code, Reason: r.Reason, Key: r.Key, ExpiredPosition: r.ExpiredPosition, CatalogVersion: r.CatalogVersion, Tenant: tenant}
 	var c bareCopier
 	switch result := r.Result.(type) {
 	case nil:
