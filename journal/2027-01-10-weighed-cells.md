@@ -1,7 +1,7 @@
 # Weighing cells by measured speed
 
 Date: 2027-01-10
-Status: changed by [a later decision](2027-01-10-slow-machines-stop-deciding.md), which measures at the founding, and swaps no nodes
+Status: changed by [a later decision](2027-01-10-slow-machines-stop-deciding.md), which measures at the founding, and swaps no nodes. The later weighing has given way to [leads that flow](2027-01-10-leads-that-flow.md).
 
 ## The problem
 

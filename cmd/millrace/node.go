@@ -124,20 +124,17 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.StateDir, "state-dir", defaultStateDir(), "the folder in which this machine's nodes note their clusters and how far their logs have got; it is synced with each write, should outlive a reboot, and must never be restored with --data; empty means none")
 	f.DurationVar(&c.MaxClockError, "max-clock-error", clock.DefaultMaxClockError, "how far the clocks can be from the true time; while the catalog is out of reach, a write waits for at most twice that")
 	f.BoolVar(&c.WeighOnJoin, "weigh-on-join", true, "measure the machine's speed before a new node joins, so that a slow one gets fewer keys; on loopback the default is false")
-	// Weighing again under load finds a machine whose speed has changed for good. In the simulation that doubles the rate without refusals.
-	// It is off because it splits shards and copies data just when the cluster is busy, lost three of four comparisons on local processes, and
-	// has not run on separate machines. Turn it on if machines stay much slower or faster than they were when they joined.
-	// See journal/2027-01-10-weighed-cells.md.
-	f.DurationVar(&c.WeighEvery, "weigh-every", 0, "how often the machines' speeds are compared again under load, such as 1m, so that keys leave those that have become slow (default: never)")
 	f.StringVar(&c.VMClock, "vmclock", "/dev/vmclock0", "the device by which a hypervisor tells that this machine has been restored with its memory; it need not exist")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.Uint8Var((*uint8)(&c.TestLanes), "test-lanes", 0, "for tests: how many lanes hold shards, whatever the cores")
 	f.DurationVar(&c.KeepLogFor, "test-keep-log-for", 0, "for tests: how long the log is kept for a node that is away")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")
-	// An upgrade passes the same command line to the earlier program, which has this flag.
+	// An upgrade passes the same command line to the earlier program, which has these flags.
 	f.Duration("fence-after", 0, "")
 	_ = f.MarkDeprecated("fence-after", "and has no effect: use --arbiter or --trust-state-dir")
+	f.Duration("weigh-every", 0, "")
+	_ = f.MarkDeprecated("weigh-every", "and has no effect: leads follow the machines' speeds by themselves")
 	_ = f.MarkHidden("test-freeze-file")
 	_ = f.MarkHidden("test-lanes")
 	_ = f.MarkHidden("test-log-spare")

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -15,86 +13,19 @@ import (
 // A node's first speed comes from a trial before it joins. It holds no data then, so it costs nothing to put quick and slow
 // nodes in each new cell, and to give each its share.
 //
-// Later weighings change only the members' speeds, and the planner then moves the shards as it does after a join. Moves cost
-// copying, and splits are permanent. So they happen only if that should raise the capacity by leastGain. All speeds are then
-// changed at once, since each step on the way would split shards of its own.
+// A machine's speed changes within minutes, which is too often for moves. From then on only the leads follow it; see raft/leadership/balance.go.
 
 const (
 	// These bounds keep a wild figure from emptying or flooding a cell.
 	lowestSpeed, highestSpeed = 10, 400
-	leastGain                 = 1.15
 	// trialNoise is the factor by which the first trials of equal machines may differ from their mean.
 	trialNoise = 1.25
 	// fewestWeighed make two cells. In one, all nodes hold the same.
 	fewestWeighed = 2 * replicasPerGroup
 )
 
-// A Speed is what has been measured of a node's cores for some time, as a share of the cluster's mean.
-type Speed struct {
-	// Usual is the median. Nearly all measurements were between Low and High.
-	Low, Usual, High float64
-}
-
 func percent(speed float64) uint32 {
 	return uint32(min(max(lowestSpeed, math.Round(usualSpeed*speed)), highestSpeed))
-}
-
-// Weighable returns the nodes whose speeds matter.
-func (m *Map) Weighable() []uint64 {
-	if active := m.active(); len(active) >= fewestWeighed {
-		return replicaSet(active).ids()
-	}
-	return nil
-}
-
-// Weigh returns the change that adapts the cells' shares to the speeds of some nodes, and the factor by which
-// that should raise the capacity. The change is nil if the gain is small, or the cluster is still changing its shape.
-// Other nodes keep their speeds.
-func (m *Map) Weigh(measured map[uint64]Speed) (change *record.Change, gain float64) {
-	if len(m.Weighable()) == 0 || m.HandsOver() || !m.Settled() {
-		return nil, 1
-	}
-	cells, _ := cellsOf(m.active())
-
-	// The gain is judged by the speeds that are nearest to the recorded ones and still agree with the measurements.
-	proven := withSpeeds(cells, measured, func(recorded uint32, s Speed) uint32 { return min(max(recorded, percent(s.Low)), percent(s.High)) })
-	worst := math.Inf(1)
-	for i, c := range cells {
-		worst = min(worst, proven[i].power()/c.power())
-	}
-	gain = totalPower(proven...) / (worst * totalPower(cells...))
-	if gain < leastGain {
-		return nil, gain
-	}
-
-	next := withSpeeds(cells, measured, func(recorded uint32, s Speed) uint32 {
-		if percent(s.Low) <= recorded && recorded <= percent(s.High) {
-			return recorded
-		}
-		return percent(s.Usual)
-	})
-	change = new(record.Change)
-	for _, node := range slices.Concat(next...) {
-		if !proto.Equal(node, m.Member(node.Id)) {
-			change.Members = append(change.Members, node)
-		}
-	}
-	return change, gain
-}
-
-// withSpeeds returns a deep copy of some cells, in which the measured nodes have other speeds.
-func withSpeeds(cells []cell, measured map[uint64]Speed, choose func(recorded uint32, s Speed) uint32) []cell {
-	copies := make([]cell, len(cells))
-	for i, c := range cells {
-		for _, node := range c {
-			node = proto.CloneOf(node)
-			if s, ok := measured[node.Id]; ok {
-				node.Speed = choose(speedOf(node), s)
-			}
-			copies[i] = append(copies[i], node)
-		}
-	}
-	return copies
 }
 
 // weighNewcomers sets the speeds of the nodes that have no cell yet, by their first trials, unless all are about as quick as usual.

@@ -28,21 +28,6 @@ func spreadOfSpeeds(nodes int, random *rand.Rand) map[uint64]float64 {
 	return speeds
 }
 
-// weigh gives the catalog measurements that are within a twentieth, and reports whether it has acted on them.
-func (h *plannedCatalog) weigh(speeds map[uint64]float64) bool {
-	measured := map[uint64]Speed{}
-	for _, node := range h.Weighable() {
-		usual := speeds[node] * (0.97 + 0.06*h.random.Float64())
-		measured[node] = Speed{Low: usual * 0.95, Usual: usual, High: usual * 1.05}
-	}
-	change, _ := h.Weigh(measured)
-	if change != nil {
-		h.commit(change)
-		h.settle()
-	}
-	return change != nil
-}
-
 // capacity returns the load at which the first node is full, as a share of what all could do, if no lead is passed on.
 func (h *plannedCatalog) capacity(speeds map[uint64]float64) float64 {
 	held := map[uint64]float64{}
@@ -60,25 +45,6 @@ func (h *plannedCatalog) capacity(speeds map[uint64]float64) float64 {
 		total += power
 	}
 	return least / total
-}
-
-func TestWeighingFreesTheClusterFromItsSlowestMachine(t *testing.T) {
-	short.Skip(t)
-	// Cells that borrow nodes from smaller zones gain least.
-	for name, gain := range map[string]float64{"no zones": 2, "three zones": 2, "zones 50:25:25": 1.5} {
-		for _, nodes := range []int{12, 48, 400} {
-			h := newPlannedCatalog(t, founders(nodes, 2, layouts[name]))
-			speeds := spreadOfSpeeds(nodes, h.random)
-			before := h.capacity(speeds)
-			require.True(t, h.weigh(speeds))
-			after := h.capacity(speeds)
-			t.Logf("%s: capacity %.2f, then %.2f; %s", name, before, after, h)
-			require.Greater(t, after, gain*before)
-			for range 5 {
-				require.False(t, h.weigh(speeds), "the same machines are weighed again")
-			}
-		}
-	}
 }
 
 // tried gives some nodes first trials that are within a tenth of their speeds. Their ids are not set yet, so it goes by their order.
@@ -153,52 +119,12 @@ func TestWeighingKeepsTheRulesOfEveryLayout(t *testing.T) {
 						node.Cores = 1 << random.IntN(4)
 					}
 				}
-				speeds := spreadOfSpeeds(len(nodes), random)
+				tried(nodes, spreadOfSpeeds(len(nodes), random), random)
 				h := newPlannedCatalog(t, nodes[:len(nodes)-2])
-				h.weigh(speeds)
-				require.False(t, h.weigh(speeds), "seed %d", seed)
 				h.join(nodes[len(nodes)-2:]...)
 				h.lose(1 + random.Uint64N(6))
 				h.settle()
-				h.weigh(speeds)
-				require.False(t, h.weigh(speeds), "seed %d", seed)
 			}
 		})
 	}
-}
-
-func TestMachinesThatKeepChangingMakeABoundedNumberOfShards(t *testing.T) {
-	short.Skip(t)
-	h := newPlannedCatalog(t, founders(24, 2, layouts["three zones"]))
-	for round := range 100 {
-		speeds := spreadOfSpeeds(24, h.random)
-		h.weigh(speeds)
-		if slices.Contains([]int{1, 2, 5, 10, 30, 100}, round+1) {
-			t.Logf("after %d weighings: capacity %.2f; %s", round+1, h.capacity(speeds), h)
-		}
-	}
-	require.LessOrEqual(t, len(h.Shards), 6*48)
-}
-
-func TestNothingIsWeighedWithoutAClearGain(t *testing.T) {
-	h := newPlannedCatalog(t, founders(12, 2, layouts["three zones"]))
-	with := func(odd Speed) map[uint64]Speed {
-		measured := map[uint64]Speed{}
-		for _, node := range h.Weighable() {
-			measured[node] = Speed{1, 1, 1}
-		}
-		measured[5] = odd
-		return measured
-	}
-	for name, odd := range map[string]Speed{"a little slow": {0.9, 0.9, 0.9}, "slow at times": {0.3, 0.4, 1}, "fast": {2, 2, 2}} {
-		change, _ := h.Weigh(with(odd))
-		require.Nil(t, change, name)
-	}
-
-	slow := with(Speed{0.3, 0.35, 0.4})
-	change, _ := h.Weigh(slow)
-	h.commit(change)
-	require.EqualValues(t, 35, h.Listing(founders(12, 2, layouts["three zones"])[4]).Speed, "a restart keeps the speed")
-	change, _ = h.Weigh(with(Speed{0.1, 0.1, 0.1}))
-	require.Nil(t, change, "the shards have yet to move")
 }

@@ -56,8 +56,6 @@ type Config struct {
 	Version string
 	// WhyNotReady returns an empty string if a node with these replicas is ready.
 	WhyNotReady func([]replica.Status) string
-	// OnSpeed takes the reports that are about a node's speed.
-	OnSpeed func(from uint64, speed *wire.Speed)
 	// OnStoreCheck takes those about a store of documents.
 	OnStoreCheck func(from uint64, check *api.StoreCheck)
 }
@@ -92,8 +90,6 @@ func New(config Config) *Surveyor {
 	s := &Surveyor{Config: config, reports: map[uint64]*wire.Report{}, askedAt: map[uint64]time.Duration{}}
 	mesh.Handle(s.Mesh, mesh.Report, func(from uint64, report *wire.Report) {
 		switch {
-		case report.Speed != nil:
-			s.OnSpeed(from, report.Speed)
 		case report.StoreCheck != nil:
 			s.OnStoreCheck(from, report.StoreCheck)
 		default:

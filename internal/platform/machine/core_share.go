@@ -19,7 +19,7 @@ func WatchCoreShare(ctx context.Context, cores int, isContested func() bool, rep
 	for {
 		found := 1.0
 		if isContested() {
-			found, _ = tryCore(cores)
+			found = tryCore(cores)
 		}
 		share, rest := meter.note(found)
 		report(share)

@@ -1,20 +1,11 @@
 package machine
 
 import (
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
-
-// TrySpeed keeps a thread busy for a moment, and returns how much work each of the process's cores does in a second. The
-// figure is lower on a slower processor, and where other programs, other virtual machines or a quota take a part of the time.
-// It is good only for comparing machines that run the same build.
-func TrySpeed(cores int) float64 {
-	share, speed := tryCore(cores)
-	return min(share, quotaShare(os.DirFS("/"), cores)) * speed
-}
 
 // TryAllCores keeps all of an idle process's cores busy for a second, and returns how much work each did.
 func TryAllCores(cores int) float64 {

@@ -13,7 +13,6 @@ import "time"
 //
 //  1. At each tick, a replica works out its delay. That is the time for its own sync, and the longer of the wait for its
 //     node to wake and the wait for an answer from its nearest peer. Followers measure this just as leaders do.
-//     A leader adds the part of its backlog that comes from its machine's taking longer for the same work.
 //  2. Each Raft message carries the worst that the sender's delay has lately been.
 //  3. A replica's excess is what its delay exceeds twice its rival's by. That is added up over time, and
 //     when the sum reaches a limit, the replica is slow. So a long delay is acted on within a second, but one pause is
@@ -58,7 +57,7 @@ type gauge struct {
 	fairTicks, slowTicks int
 	slow                 bool
 
-	// work and busy are the elector's shares of the Machine's. The others have been counted since the last tick.
+	// work and busy are the group's shares of the Machine's. A follower has them from its leader. The others have been counted since the last tick.
 	work, newWork uint64
 	busy, newBusy time.Duration
 }
@@ -82,26 +81,27 @@ func (s *Elector) measure(f *Facts) delay {
 	now := delay{disk: diskDelay(f.BestSync - max(0, m.lateness())), rest: max(link, m.lateness()/2)}
 	s.worst = max(s.worst-s.worst/worstTicks, min(diskDelay(f.UsualSync)+now.rest, longestDelay))
 
-	share := float64(Tick) / float64(m.elapsed) / float64(m.cores)
-	s.work = (s.work*(workTicks-1) + uint64(float64(s.newWork)*share)) / workTicks
-	s.busy = (s.busy*(workTicks-1) + time.Duration(float64(s.newBusy)*share)) / workTicks
-	s.newWork = 0
-	s.newBusy = 0
-	m.ownBacklog = max(m.ownBacklog, min(f.Backlog, longestDelay))
-	m.backlog = max(m.backlog, m.ownBacklog)
-	m.nextWork += s.work
-	m.nextBusy += s.busy
+	s.measureWork(f)
 	return now
 }
 
-// avoidable returns the part of a leader's backlog that a rival would not have, even at half its speed. One that has a
-// backlog itself has no room for more.
-func (s *Elector) avoidable(backlog time.Duration, rival Peer) time.Duration {
-	own := s.machine.pace
-	if !s.machine.isFarSlowerThan(rival) || !s.machine.isLoaded() {
-		return 0
+func (s *Elector) measureWork(f *Facts) {
+	m := s.machine
+	share := float64(Tick) / float64(m.elapsed)
+	s.work = (s.work*(workTicks-1) + uint64(float64(s.newWork)*share)) / workTicks
+	s.busy = (s.busy*(workTicks-1) + time.Duration(float64(s.newBusy)*share/float64(m.cores))) / workTicks
+	s.newWork = 0
+	s.newBusy = 0
+	if leader, found := f.peer(f.Leader); found {
+		// So a lead counts in full from the moment at which it moves.
+		s.work = leader.Lead.Work
+		s.busy = time.Duration(leader.Lead.on(s.standing(), leader.Standing).Busy * float64(Tick))
 	}
-	return max(0, time.Duration(float64(backlog)*(1-float64(2*rival.Pace)/float64(own)))-2*rival.Backlog)
+	m.next.held += s.work
+	if f.Leading {
+		m.next.work += s.work
+		m.next.busy += s.busy
+	}
 }
 
 // credibleDelay returns a rival's delay, as far as the third replica bears it out.
@@ -139,14 +139,21 @@ func (g *gauge) judge(excess float64) {
 	g.slow = g.excess >= excessLimit || g.slowTicks >= steadyTicks || g.slow && g.excess > 0
 }
 
-// loadWouldFollow reports whether the elector's own work may be what holds its node up, so that a rival would fare no better.
-//
-// That is not so if the node has little to do, or no more than the rival's. Nor is it if its other shards alone are more than
-// the rival has. A shard beside a busy one thus moves away, and the busy one stays.
+// loadWouldFollow reports whether load may be what holds the elector's node up, so that a rival would fare no better.
 func (s *Elector) loadWouldFollow(rival Peer) bool {
+	own := s.standing()
+	return s.isBusiestShard(rival) || own.Busy > comfortable && !s.lead().isSmall(own) && !s.wouldFit(rival)
+}
+
+// isBusiestShard reports whether the node has clearly more work than a rival's, and only because of this group. A shard
+// beside a busy one thus moves away, and the busy one stays.
+func (s *Elector) isBusiestShard(rival Peer) bool {
 	m := s.machine
-	return m.isLoaded() && m.work > rival.Work*3/2 && !s.hasBusierNeighbours(rival)
+	return m.isLoaded() && m.work/m.cores > rival.Work*3/2 && !s.hasBusierNeighbours(rival)
 }
 
 // hasBusierNeighbours reports whether the node's other shards alone are clearly more work than all of a rival's.
-func (s *Elector) hasBusierNeighbours(rival Peer) bool { return s.machine.work > s.work+rival.Work*5/4 }
+func (s *Elector) hasBusierNeighbours(rival Peer) bool {
+	m := s.machine
+	return m.work/m.cores > s.work/m.cores+rival.Work*5/4
+}

@@ -18,7 +18,8 @@
 //  1. Each replica measures one thing, its delay: how long a write would wait if it led (delay.go).
 //  2. A leader whose delay stays much longer than a follower's passes the lead to it (transfer.go). The preferred
 //     replica, which is the first member, asks for the lead once it has been about as quick for a while.
-//  3. A leader may be too far gone for that. So followers elect another if it is silent, if its process has
+//  3. Leads also flow from busy nodes to those with time to spare (balance.go).
+//  4. A leader may be too far gone to pass the lead on. So followers elect another if it is silent, if its process has
 //     ended, or if both get answers from each other far sooner than from it (election.go). A busy one has
 //     less time to be silent (silence.go).
 //
@@ -37,20 +38,6 @@ const (
 	// QuorumTicks is how long Raft is to let a leader go on without hearing from a quorum, or try a transfer.
 	QuorumTicks = 8
 )
-
-// A Condition is what a replica says about itself and its node with each Raft message.
-type Condition struct {
-	// Sync is how long a write to its log usually takes, and Delay the worst that its delay has lately been.
-	Sync, Delay time.Duration
-	// Work is that of the shards which its node leads, in each tick and for each of its cores.
-	Work uint64
-	// Pace is how long its node takes for paceWork of that, or zero if it has never had enough to tell.
-	Pace time.Duration
-	// Backlog is the longest that those shards have lately had.
-	Backlog time.Duration
-	// HeldUp is the share of its time for which its node has lately been held up.
-	HeldUp float64
-}
 
 // A Peer is another replica of the group.
 type Peer struct {
@@ -80,13 +67,11 @@ type Facts struct {
 	// BestSync is a time that its disk has not beaten lately. A node that is short of processor time notices many syncs
 	// late, but not all. So that is held against the replica itself, and UsualSync only speaks for its rivals.
 	BestSync, UsualSync time.Duration
-	// Backlog is how long a leader's next request to be applied has waited.
-	Backlog time.Duration
-	// FollowersBacklog is the longest that its node has as a follower of other groups, if that is too long for it to take them over.
-	FollowersBacklog time.Duration
+	// Pinned says that an operator has asked for the preferred replica, so it leads however busy it is.
+	Pinned bool
 	// Bursting says that its node is working off a burst, which a new leader would begin again with cold caches.
 	Bursting bool
-	// HeldUp is as in Condition.
+	// HeldUp is as in Standing.
 	HeldUp float64
 	Peers  []Peer
 }
@@ -170,7 +155,7 @@ func (s *Elector) Able() bool { return s.able }
 func (s *Elector) Condition(sync time.Duration) Condition {
 	return Condition{
 		Sync: sync, Delay: max(s.worst, diskDelay(sync), s.rest.delay),
-		Work: s.machine.work, Pace: s.machine.pace, Backlog: s.machine.backlog, HeldUp: s.heldUp,
+		Work: s.machine.work / max(1, s.machine.cores), Standing: s.standing(), Lead: s.lead(),
 	}
 }
 

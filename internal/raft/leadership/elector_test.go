@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const ms = time.Millisecond
+const ms, usualPower = time.Millisecond, 1000
 
 // A rig is one elector among the members 1, 2 and 3, whose peers are quick unless a test changes the facts.
 type rig struct {
@@ -21,6 +21,9 @@ type rig struct {
 	neighbour     *Elector
 	neighbourWork uint64
 	silent        bool
+	// reading is that of its machine, which is busy for busyShare of each tick.
+	reading   Reading
+	busyShare float64
 }
 
 func newRig(self, leader uint64) *rig {
@@ -28,10 +31,11 @@ func newRig(self, leader uint64) *rig {
 	machine := new(Machine)
 	noJitter := func(int) int { return 0 }
 	r := &rig{Elector: NewElector(machine, 1, self, members, noJitter), neighbour: NewElector(machine, 1, self, members, noJitter), elapsed: Tick}
+	r.reading = Reading{Cores: 1, Speed: usualPower}
 	r.Facts = Facts{MayLead: true, Ready: true, BestSync: ms, UsualSync: ms}
 	for _, id := range members {
 		if id != self {
-			r.Peers = append(r.Peers, Peer{ID: id, Condition: Condition{Sync: ms, Delay: 2 * ms}, Link: ms, Able: true, HasLog: true, Streamed: true})
+			r.Peers = append(r.Peers, Peer{ID: id, Condition: Condition{Sync: ms, Delay: 2 * ms, Standing: Standing{Power: usualPower}}, Link: ms, Able: true, HasLog: true, Streamed: true})
 		}
 	}
 	r.follow(leader)
@@ -49,7 +53,9 @@ func (r *rig) tick() Decision {
 		r.OnLeaderHeard(r.Leader, 1, r.now)
 	}
 	r.now += r.elapsed
-	r.machine.Tick(r.now, 1, Load{})
+	r.reading.Busy += time.Duration(r.busyShare * float64(r.elapsed))
+	r.machine.Tick(r.now, r.reading, Load{})
+	r.setPeers(func(p *Peer) { p.Weight = p.Work + r.machine.held/2 })
 	r.OnWork(r.work, r.busy)
 	r.neighbour.OnWork(r.neighbourWork, 0)
 	r.neighbour.Tick(Facts{Leading: true})
@@ -77,20 +83,22 @@ func (r *rig) setPeers(change func(*Peer)) {
 	}
 }
 
-// load has the elector do so much work in a fifth of each tick, and its peers so much at a given pace.
-func (r *rig) load(own, others uint64, theirPace time.Duration) {
+// load has the elector do so much work in a fifth of each tick. Its peers lead so much.
+func (r *rig) load(own, others uint64) {
 	r.work = own
 	r.busy = Tick / 5
-	r.setPeers(func(p *Peer) {
-		p.Work = others
-		p.Pace = theirPace
-	})
+	r.setPeers(func(p *Peer) { p.Work = others })
+	r.setBusy(0.4, 0.4)
+}
+
+func (r *rig) setBusy(own, others float64) {
+	r.busyShare = own
+	r.setPeers(func(p *Peer) { p.Busy = others })
 }
 
 func (r *rig) slowLinks(link time.Duration) { r.setPeers(func(p *Peer) { p.Link = link }) }
 
 func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
-	const usualPace = Tick / 5
 	for name, c := range map[string]struct {
 		trouble     func(*rig)
 		least, most time.Duration
@@ -117,7 +125,7 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 			r.Peers[0].Sync = 400 * ms
 		}, 400 * ms, 500 * ms},
 		"a lag with no more work": {func(r *rig) {
-			r.load(1000, 1000, usualPace)
+			r.load(1000, 1000)
 			r.slowLinks(30 * ms)
 		}, 3 * time.Second, 4 * time.Second},
 		"a lag in a burst": {func(r *rig) {
@@ -125,27 +133,24 @@ func TestHowSoonASlowLeaderPassesTheLeadOn(t *testing.T) {
 			r.slowLinks(30 * ms)
 		}, never, never},
 		"a lag from its own busy shard": {func(r *rig) {
-			r.load(3000, 1000, usualPace)
+			r.load(3000, 1000)
 			r.slowLinks(30 * ms)
 		}, never, never},
 		"a lag from a busy shard beside it": {func(r *rig) {
-			r.load(1000, 1000, usualPace)
+			r.load(1000, 1000)
 			r.neighbourWork = 3000
 			r.slowLinks(30 * ms)
 		}, 3 * time.Second, 4 * time.Second},
-		"a backlog at the usual pace": {func(r *rig) {
-			r.load(1000, 1000, usualPace)
-			r.Backlog = 100 * ms
+		"a lag from a load that all have": {func(r *rig) {
+			r.load(1000, 1000)
+			r.setBusy(1, 1)
+			r.slowLinks(90 * ms)
 		}, never, never},
-		"a backlog on every node": {func(r *rig) {
-			r.load(1000, 1000, usualPace/4)
-			r.Backlog = 500 * ms
-			r.setPeers(func(p *Peer) { p.Backlog = 300 * ms })
-		}, never, never},
-		"a backlog at a quarter of the pace": {func(r *rig) {
-			r.load(1000, 1000, usualPace/4)
-			r.Backlog = 100 * ms
-		}, 2 * time.Second, 5 * time.Second},
+		"a slow disk among full nodes": {func(r *rig) {
+			r.load(1000, 1000)
+			r.setBusy(1, 1)
+			r.BestSync = 60 * ms
+		}, 2 * time.Second, 4 * time.Second},
 	} {
 		r := newRig(1, 1)
 		c.trouble(r)
@@ -179,10 +184,10 @@ func TestANodeGivesUpOneShardAtATimeForASmallDelay(t *testing.T) {
 	require.Equal(t, alone, r.until(passes))
 }
 
-func TestOnlyALeaderOutOfTurnEvensOutTheLoad(t *testing.T) {
+func TestOnlyALeaderOutOfTurnEvensOutALightLoad(t *testing.T) {
 	passesAfter := func(self, neighbourWork uint64) time.Duration {
 		r := newRig(self, self)
-		r.load(1000, 1000, 0)
+		r.load(1000, 1000)
 		r.neighbourWork = neighbourWork
 		return r.until(passes)
 	}
@@ -192,7 +197,7 @@ func TestOnlyALeaderOutOfTurnEvensOutTheLoad(t *testing.T) {
 	require.Equal(t, never, passesAfter(1, 3000))
 
 	far := newRig(3, 3)
-	far.load(1000, 1000, 0)
+	far.load(1000, 1000)
 	far.neighbourWork = 3000
 	far.slowLinks(time.Second)
 	far.setPeers(func(p *Peer) { p.Delay = time.Second })
@@ -201,7 +206,7 @@ func TestOnlyALeaderOutOfTurnEvensOutTheLoad(t *testing.T) {
 
 func TestADipInTheWorkDoesNotPutOffEveningOut(t *testing.T) {
 	r := newRig(3, 3)
-	r.load(1000, 1000, 0)
+	r.load(1000, 1000)
 	ticks := 0
 	took := r.until(func(d Decision) bool {
 		ticks++
@@ -234,7 +239,7 @@ func TestEachRestIsLongerUntilTheLeaderHasProvedItself(t *testing.T) {
 	}
 	require.Equal(t, never, r.until(passes))
 	require.Equal(t, shortestRest, rest())
-	r.load(1000, 1000, 0)
+	r.load(1000, 1000)
 	require.GreaterOrEqual(t, rest(), loadedRest)
 }
 

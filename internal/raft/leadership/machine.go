@@ -9,8 +9,6 @@ const (
 	latenessFadeTicks = 200
 	// workTicks is the time over which work is averaged.
 	workTicks = 10
-	// paceWork is the amount of work by which the speeds of machines are compared.
-	paceWork = 1000
 )
 
 // A Machine is what the electors of one lane have in common. Its figures count those of the node's other lanes too.
@@ -22,72 +20,70 @@ type Machine struct {
 	// wakingUntil is a while after a tick that was later than the election timeout.
 	wakingUntil time.Duration
 	cores       uint64
-	// work is that of all the electors, in each tick and for each core, and busy the time that it took.
-	work, nextWork uint64
-	busy, nextBusy time.Duration
-	pace, backlog  time.Duration
-	// reliefs counts the leads that the node has passed on for being slow.
-	reliefs int
-	// relievedUntil is a while after the last of those.
-	relievedUntil time.Duration
-	// ownBacklog is this lane's part of backlog, and othersReliefs the other lanes' part of reliefs.
-	ownBacklog    time.Duration
-	othersReliefs int
+	// work is that of all the groups that the node leads, in each tick, and held that of all that it holds.
+	work, held uint64
+	// busy is the time that its leaders took in each tick, for each core.
+	busy time.Duration
+	// next sums up this lane's part of those for the next tick.
+	next Load
+	// power and nodeBusy are as in Standing. busyInAll is the last Reading's.
+	power     uint64
+	nodeBusy  float64
+	busyInAll time.Duration
+	// reliefs counts the leads that the node has passed on, and othersReliefs is the other lanes' part of that.
+	reliefs, othersReliefs int
+}
+
+// A Reading is what a node knows of its machine at a tick.
+type Reading struct {
+	Cores int
+	// Speed is how much work each core could lately do, by a measure that does not depend on the load.
+	Speed float64
+	// Busy is for how long the node has had work since its start, as the mean over its cores.
+	Busy time.Duration
 }
 
 // A Load is what some lanes add to a node's figures.
 type Load struct {
-	work          uint64
-	busy, backlog time.Duration
-	reliefs       int
+	work, held uint64
+	busy       time.Duration
+	reliefs    int
 }
 
 // Add adds the load of another lane.
 func (l *Load) Add(more Load) {
-	*l = Load{l.work + more.work, l.busy + more.busy, max(l.backlog, more.backlog), l.reliefs + more.reliefs}
+	*l = Load{l.work + more.work, l.held + more.held, l.busy + more.busy, l.reliefs + more.reliefs}
 }
 
 // Load returns that of the machine's own electors.
 func (m *Machine) Load() Load {
-	return Load{m.nextWork, m.nextBusy, m.ownBacklog, m.reliefs - m.othersReliefs}
+	return Load{m.next.work, m.next.held, m.next.busy, m.reliefs - m.othersReliefs}
 }
 
 // Tick is called before the electors' ticks, with the latest load of the node's other lanes.
-func (m *Machine) Tick(now time.Duration, cores int, others Load) {
+func (m *Machine) Tick(now time.Duration, r Reading, others Load) {
 	m.elapsed = Tick
 	if m.cores != 0 {
 		m.elapsed = max(Tick, now-m.now)
 	}
 	m.now = now
-	m.cores = uint64(max(1, cores))
+	m.cores = uint64(max(1, r.Cores))
 	m.lateTick.fade()
 	m.lateLeader.fade()
 	m.lateTick.note(m.lateness())
 	if m.elapsed > minElectionTimeout*Tick {
 		m.wakingUntil = now + minElectionTimeout*Tick
 	}
-	m.ownBacklog -= m.ownBacklog / worstTicks
-	m.backlog = max(m.ownBacklog, others.backlog)
-	m.work = m.nextWork + others.work
-	m.busy = m.nextBusy + others.busy
-	m.nextWork = 0
-	m.nextBusy = 0
-	m.relieve(others.reliefs - m.othersReliefs)
+	m.work = m.next.work + others.work
+	m.held = m.next.held + others.held
+	m.busy = m.next.busy + others.busy
+	m.next = Load{}
+	m.reliefs += others.reliefs - m.othersReliefs
 	m.othersReliefs = others.reliefs
-	if m.isLoaded() && m.work > 0 {
-		m.pace = m.busy * paceWork / time.Duration(m.work)
-	}
+	m.power = uint64(r.Speed * float64(m.cores))
+	m.nodeBusy += (float64(r.Busy-m.busyInAll)/float64(m.elapsed) - m.nodeBusy) / workTicks
+	m.busyInAll = r.Busy
 }
-
-func (m *Machine) relieve(leads int) {
-	m.reliefs += leads
-	if leads > 0 {
-		m.relievedUntil = m.now + loadedRest
-	}
-}
-
-// isFarSlowerThan reports whether the node took over twice as long as a rival's for the same work, when each was last loaded.
-func (m *Machine) isFarSlowerThan(rival Peer) bool { return rival.Pace > 0 && m.pace > 2*rival.Pace }
 
 // isLoaded reports whether the node's leaders do enough to matter.
 func (m *Machine) isLoaded() bool { return m.busy > Tick/20 }

@@ -318,8 +318,6 @@ func (hs *Hosts) loggedTime(nodes []uint64) (latest int64) {
 // by that of the others as of their last ticks. So a node behaves alike however many lanes it has.
 type laneLoad struct {
 	leadership.Load
-	// followersBacklog is the longest delay of the followers that have been level, and are now too far behind to lead.
-	followersBacklog time.Duration
 	// slowFollowers are those for which its leaders refuse starts. Lanes share the slice, so it is never changed.
 	slowFollowers []flow.SlowFollower
 	// ledSlots is how many slots it would lead after the loss of a machine, which is twice its share.
@@ -332,7 +330,6 @@ type laneLoad struct {
 
 func (l *laneLoad) add(more laneLoad) {
 	l.Load.Add(more.Load)
-	l.followersBacklog = max(l.followersBacklog, more.followersBacklog)
 	l.slowFollowers = slices.Concat(l.slowFollowers, more.slowFollowers)
 	l.ledSlots += more.ledSlots
 	l.storedBytes += more.storedBytes
@@ -351,9 +348,6 @@ func (h *Host) ownLoad() laneLoad {
 	now := h.Runtime.Now()
 	for _, r := range h.replicas {
 		rn := r.node
-		if rn != nil && !rn.leading && rn.flow.caughtUp && rn.flow.tooFarBehindToLead() {
-			l.followersBacklog = max(l.followersBacklog, rn.flow.delay())
-		}
 		if r.classifier != nil && rn != nil && rn.leading {
 			l.slowFollowers = rn.leadership.proposals.scheduler.AppendSlowFollowers(l.slowFollowers, now)
 		}
@@ -390,8 +384,6 @@ func (h *Host) wholeLoad() laneLoad {
 	l.add(h.otherLanes)
 	return l
 }
-
-func (h *Host) followersBacklog() time.Duration { return h.wholeLoad().followersBacklog }
 
 // leadersPerCore returns how many shards of some size would share a core after the loss of a machine. Load comes in
 // proportion to the slots, so a small piece from a split takes little from a large shard.

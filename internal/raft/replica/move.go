@@ -74,6 +74,7 @@ func (r *Replica) update(config GroupConfig) {
 	r.Move = config.Move
 	r.Preamble = config.Preamble
 	r.Favourite = config.Favourite
+	r.IsPinned = config.IsPinned
 	if !slices.Equal(config.Replicas, r.Replicas) || config.Arbiter != r.Arbiter && r.hasArbiter() {
 		r.changeMembers(config.Replicas, config.Arbiter)
 	} else if r.node != nil && r.node.elector != nil {

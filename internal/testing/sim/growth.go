@@ -43,21 +43,15 @@ func drawWeighingPlan(seed uint64) plan {
 	p.size = 6 + int(seed%4)
 	p.joinList = 3
 	p.cores = 1
-	p.weighEvery = 300 * time.Millisecond
 	p.firstSpeeds = []float64{1, 0.4, 1.3, 1, 0.7, 1, 1, 1.4, 1, 0.5}[:seed%2*10]
 	p.deck = append(p.deck, slices.Repeat([]fault{{6, (*world).changeSpeed}}, len(p.deck))...)
 	return p
 }
 
-// changeSpeed has a busy machine run at another speed from now on.
+// changeSpeed has a machine run at another speed from now on.
 func (w *world) changeSpeed() {
 	n := w.anyNode()
-	w.reshape(record.Replace, []*node{n}, func() {
-		n.slowdown = oneOf(w.rand, 0.5, 1, 2, 3)
-		n.seemsBusy++
-		w.sleep(30 * w.weighEvery)
-		n.seemsBusy--
-	})
+	n.slowdown = oneOf(w.rand, 0.5, 1, 2, 3)
 }
 
 // drawRepairPlan has one fault at a time, so that the readinessWatch has much to judge. A dead node's

@@ -29,6 +29,8 @@ type plan struct {
 	timePerWork time.Duration
 	// workPerRowByte is what a follower spends on each byte of a write set, and workPerFrameByte what any node spends on each that it receives.
 	workPerRowByte, workPerFrameByte float64
+	// realCores, if set, is how many cores a node has for its work, whatever it declares.
+	realCores int
 	// neighbours is how many busy programs share each node's core.
 	neighbours int
 	sizes      engine.Sizes
@@ -45,8 +47,6 @@ type plan struct {
 	// arbiters has every node offer itself as an arbiter, and onlyArbitrates is the address of one that does nothing else.
 	arbiters       bool
 	onlyArbitrates string
-	// weighEvery is the length of a round in which the machines' speeds are measured, or zero.
-	weighEvery time.Duration
 	// firstSpeeds has those with which the first machines begin.
 	firstSpeeds []float64
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -39,8 +40,8 @@ type process struct {
 	stalled []*serial
 	// resumedAt is when the last pause ended.
 	resumedAt time.Duration
-	// busyTime is how long its core has worked, and busyAt when the engine last asked for that.
-	busyTime, busyAt time.Duration
+	// busyTime is how long its cores have worked.
+	busyTime time.Duration
 }
 
 func (p *process) Now() time.Duration { return p.now + p.worked() - p.started }
@@ -54,7 +55,7 @@ func (p *process) Wall() time.Time {
 	return p.trueTime().Add(p.worked() + p.node.skew + p.node.clockError)
 }
 
-// work lets time pass for a log entry. A node's apply loops share one core, so it takes longer for each other loop
+// work lets time pass for a log entry. A node's apply loops share one core, unless it has realCores, so it takes longer for each other loop
 // that is working now.
 //
 // The function that is running cannot be interrupted. So its own clock goes ahead of the world's, whatever it
@@ -70,27 +71,25 @@ func (p *process) work(work flow.Work) {
 			sharing++
 		}
 	}
-	alone := time.Duration(float64(time.Duration(work)*p.timePerWork) * p.slowness())
+	alone := time.Duration(float64(time.Duration(work)*p.timePerWork) * p.slowness() * (1 + p.node.unmetered))
 	p.busyTime += alone
-	l.workingUntil = p.now + p.worked() + alone*time.Duration(sharing)
+	l.workingUntil = p.now + p.worked() + max(alone, alone*time.Duration(sharing)/time.Duration(max(1, p.realCores)))
 }
 
 func (p *process) slowness() float64 { return float64(1+p.neighbours) * cmp.Or(p.node.slowdown, 1) }
 
-// trySpeed is wrong by up to a quarter, either way.
-func (p *process) trySpeed() float64 { return (0.75 + p.rand.Float64()/2) / p.slowness() }
+// speed wanders by up to a twentieth either way, as the mean of real trials does.
+func (p *process) speed() float64 {
+	phase := (p.now+p.started*1000).Seconds()/3 + float64(slices.Index(p.nodes, p.node))
+	return 1000 * (1 + math.Sin(phase)/20) / p.slowness()
+}
 
 // tryAllCores is wrong by up to a tenth.
 func (p *process) tryAllCores() float64 {
 	return 1000 * (0.9 + p.world.rand.Float64()/5) / p.slowness()
 }
 
-func (p *process) busy() time.Duration {
-	now := p.Now()
-	p.busyTime += time.Duration(p.node.seemsBusy * float64(now-p.busyAt))
-	p.busyAt = now
-	return p.busyTime
-}
+func (p *process) busy() time.Duration { return p.busyTime / time.Duration(p.cores) }
 
 func (p *process) takeWriteSet(bytes int) { p.workOnBytes(bytes, p.workPerRowByte) }
 
