@@ -28,3 +28,36 @@ These are single runs of 20 s on a quiet machine with 32 cores and one disk.
 | A floor of 10 ms from four cores and a quarter of load on | The interval would jump. Longer rounds lower the load, so a node near that point would swing between the two. |
 | Fill one lane before the next | A group's lane follows from its id, so that a sender knows it. Groups would have to move between loops. |
 | Count all lanes as one loop | It gives what one lane gave, which is 328 µs, and nothing to a node of four to seven cores. |
+
+## Where the bytes go
+
+A shipment wrote 9.7 KB on three replicas. Three large nodes that share a disk of 500 MB/s stop there, at about 50,000 a second. We counted each write of three one-core nodes, on a crowded machine.
+
+| Bytes on one replica | 3,000 a second | 6,000 | What they follow |
+|---|---|---|---|
+| Entries of the log | 1,311 | 1,300 | The requests. 640 are variables and ids that the clients drew at random. |
+| Tables, compressed | 1,140 | 1,173 | Before compression, the journal has 1,035, the message 244, its buffer 103, the start 95, and the rest 100. |
+| Retained rows, of which 93% are journals | 460 | 470 | The number of checkpoints |
+| The two commit records | 407 | 171 | 8 KiB for each batch of the log |
+| Padding of the log's last block | 229 | 99 | 4 KiB for each batch |
+| Zeros ahead of small batches | 1,057 | 245 | They end once the log has its full size, of 256 MiB for each core, and reuses its files. |
+
+Merges add about 200 in a long run. Longer rounds cut the last three rows, and larger batches get no zeros at all.
+
+**A checkpoint that is merely due now waits for up to a second interval,** if the last one retained over 1 MiB and the store has gathered less than 16 times that. The limit on its size is as before, and so is the most that a restart replays.
+A store of a large node is far from that limit: it had 45 of 112 MiB at each checkpoint, by calculation. These ran side by side for two minutes, at 1,000 a second for each shard.
+
+| On three replicas | Retained rows, B | Tables, B | µs | Peak memory of a node, MiB |
+|---|---|---|---|---|
+| Before | 1,278 | 3,518 | 807 | 724 |
+| After | 820 | 3,431 | 809 | 814 |
+
+That is 0.55 KB, or 6%. It costs a moderately busy node up to twice the replay after a crash, which we did not time. One-core nodes near their limit checkpoint by size, and gain nothing.
+
+| Not taken | Why |
+|---|---|
+| Compressing the log, or Zstandard for the tables | Each saves about 1 KB, for 1.3% and 8% of the CPU time. [Both lost before](2027-01-08-rows-and-the-cache.md#what-lost), and with a disk for each node the cores are the limit. |
+| Compressing the retained rows | By the tables' ratio it saves 0.25 KB of what is left. |
+| A pool of recycled segments | It cut discards from 170 to 47 MB/s at 50,000 a second, and the p99 stayed at 1.2 s. Those discards are of reserved files that were never written. |
+| Larger segments | We guessed that opening one sets the p99. Such a batch took 7 ms against 2.7, and 3 of the 80 that took over 20 ms were of that kind. |
+| Holding checkpoints to 3% of the cores | The p99 rose from 1.1 to 3.0 s. |
