@@ -12,5 +12,6 @@ earlier point too, so keeping those would save nothing. Relying on the scrub was
 **Cost.** The catalog's leader reads each file once more, if it is still in use when its point is `backup-keep` old. That was not measured at full size. After damage, old points stay until a sound one is that old.
 
 **Left.** The metric still takes an unread point for whole, a new leader begins the scrub again, a damaged file of the catalog needs an operator, and nothing scrubs a standby's mirrors.
+A scrub of the earlier points was not built. It would have to list every file that is kept, which is one for each shard and point, and share the 8 MiB/s with the latest point. That is the only one whose damage the cluster can mend.
 
 **Test.** `TestPruningKeepsTheLastPointWithoutDamage` in `internal/storage/backup`.
