@@ -75,8 +75,10 @@ type rig struct {
 
 func newRig(t testing.TB) *rig { return newRigOn(t, vfs.NewMem()) }
 
-func newRigOn(t testing.TB, disk vfs.FS) *rig {
-	cache := store.NewCache(64 << 20)
+func newRigOn(t testing.TB, disk vfs.FS) *rig { return newRigWith(t, disk, 64<<20) }
+
+func newRigWith(t testing.TB, disk vfs.FS, cacheBytes int64) *rig {
+	cache := store.NewCache(cacheBytes)
 	t.Cleanup(cache.Close)
 	rows, err := store.Open("shard", store.Options{FS: disk, Cache: cache})
 	require.NoError(t, err)
