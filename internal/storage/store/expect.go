@@ -10,9 +10,15 @@ func (s *Store) WaitsForDisk() bool { return s.waits >= manyWaits || s.formerWai
 // rows that were all expected first take about as long as one does. It reports whether there is anything to wait for.
 // If not, it has done the work of that Get.
 func (s *Store) Expect(key []byte) (isOnItsWay bool) {
-	if !s.IsCold(key) {
-		return false
+	_, isKnown := s.Peek(key)
+	return !isKnown
+}
+
+// Peek is Expect for a caller that has use for the value, if that needs no waiting. It leaves a damaged block for Get to report.
+func (s *Store) Peek(key []byte) (value []byte, isKnown bool) {
+	if value, ok := s.inMemory(key); ok {
+		return value, true
 	}
-	_, took, _ := s.fetch(key, notWaiting) // A damaged block is left for Get to report.
-	return took == leftToDisk
+	value, took, _ := s.fetch(key, notWaiting)
+	return value, took != leftToDisk
 }

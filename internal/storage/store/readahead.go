@@ -32,12 +32,13 @@ type keptRows struct {
 	places map[string]keptRow
 }
 
-// A keptRow has a nil value until its read has filled it.
+// A keptRow is the place of a row. Once its read has filled it, a nil value says that there is no such row.
 type keptRow struct {
 	// key is that of its place, so that filling it needs no copy.
-	key   string
-	value []byte
-	read  uint64
+	key    string
+	value  []byte
+	read   uint64
+	filled bool
 }
 
 func (k *keptRows) find(key []byte) (row keptRow, found bool) {
@@ -78,8 +79,8 @@ func (k *keptRows) take(bytes int) bool {
 func (k *keptRows) fill(key, value []byte, read uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if row := k.places[string(key)]; row.read == read && row.value == nil && k.take(len(value)) {
-		k.places[row.key] = keptRow{row.key, slices.Clip(append([]byte{}, value...)), read}
+	if row := k.places[string(key)]; row.read == read && !row.filled && k.take(len(value)) {
+		k.places[row.key] = keptRow{row.key, slices.Clip(slices.Clone(value)), read, true}
 	}
 }
 
@@ -142,11 +143,16 @@ func (s *Store) HasRoomToSpare() bool { return s.kept.budget.Load() > s.files.ca
 
 // Kept returns the value of a row that has been read ahead, or nil.
 func (s *Store) Kept(key []byte) []byte {
+	value, _ := s.readKept(key)
+	return value
+}
+
+func (s *Store) readKept(key []byte) (value []byte, isKept bool) {
 	row, _ := s.kept.find(key)
-	if row.value == nil || s.confined.purgeFrom != nil && s.confined.hides([]byte(row.key), row.value) {
-		return nil
+	if row.value != nil && s.confined.purgeFrom != nil && s.confined.hides([]byte(row.key), row.value) {
+		return nil, true
 	}
-	return row.value
+	return row.value, row.filled
 }
 
 // Release frees the memory of rows that have been read ahead, and are no longer needed.
@@ -179,7 +185,14 @@ func (s *Store) ReadAhead(keys [][]byte) func() {
 		_ = files.disk.use(func() error {
 			// A damaged block is left for Get or the scrub to report.
 			isRead := func(i int, mode readMode) bool {
-				took, _ := files.read(levels[i], cold[i], mode, func(value []byte) { kept.fill(cold[i], value, read) })
+				isFound := false
+				took, err := files.read(levels[i], cold[i], mode, func(value []byte) {
+					isFound = true
+					kept.fill(cold[i], value, read)
+				})
+				if !isFound && err == nil && took != leftToDisk {
+					kept.fill(cold[i], nil, read)
+				}
 				return took != leftToDisk
 			}
 			// The disk is asked for all the rows first, so that it mostly has the others once the first has come.

@@ -85,6 +85,8 @@ func (s *Store) HasDeletions() bool {
 type garbageSearch struct {
 	files  *fileSet
 	levels []sublevel
+	// wasSmall says that the last run had too little garbage to matter.
+	wasSmall bool
 }
 
 // findGarbage appends the ranges that some sorted rows are about to turn into garbage.
@@ -107,11 +109,16 @@ func (r garbageSearch) findGarbage(found []garbageRange, t *table, rows []entry)
 
 // examine appends the range of a run if it is mostly garbage. A run of large rows that has live rows
 // between them is halved until they are left out. An error only leaves the garbage to a later compaction.
-func (r garbageSearch) examine(found []garbageRange, run [][]byte) []garbageRange {
+func (r *garbageSearch) examine(found []garbageRange, run [][]byte) []garbageRange {
 	if len(run) == 0 {
 		return found
 	}
-	garbage := r.estimateGarbage(run)
+	// Most tables have only small rows, and each sample is a read of the disk.
+	if r.wasSmall && r.estimateGarbage(run, 1) < minRunBytes {
+		return found
+	}
+	garbage := r.estimateGarbage(run, samplesPerRun)
+	r.wasSmall = garbage < minRunBytes && len(run) == tombstonesPerRun
 	if garbage < minRunBytes {
 		return found
 	}
@@ -135,8 +142,8 @@ func (r garbageSearch) examine(found []garbageRange, run [][]byte) []garbageRang
 }
 
 // estimateGarbage estimates from a few samples how many bytes the rows at some keys have on the disk.
-func (r garbageSearch) estimateGarbage(run [][]byte) uint64 {
-	samples := min(len(run), samplesPerRun)
+func (r *garbageSearch) estimateGarbage(run [][]byte, samples int) uint64 {
+	samples = min(len(run), samples)
 	sampled := 0
 	for n := range samples {
 		_, _ = r.files.read(r.levels, run[n*len(run)/samples], waiting, func(value []byte) { sampled += len(value) })
