@@ -134,7 +134,7 @@ var tableNames = map[byte]string{
 	rows.TableSignalSubscription: "subscription", rows.TableTimer: "timer", rows.TableTimerSample: "booking", rows.TableJob: "job", rows.TableOutbox: "outbox",
 	rows.TableFanoutBarrier: "fan-out-hold", rows.TableRetained: "retained", rows.TableCall: "call", rows.TableLastTaken: "last-taken", rows.TableIntervals: "stays", rows.TableKeptID: "kept-id",
 	rows.TableCallTree: "call-tree", rows.TableInput: "input", rows.TableUnconfirmed: "unconfirmed", rows.TableBarrier: "barrier", rows.TableParked: "parked",
-	rows.TableLocator: "locator", rows.TableSegment: "segment", rows.TableOutlasting: "outlasting-child",
+	rows.TableLocator: "locator", rows.TableSegment: "segment", rows.TableOutlasting: "outlasting-child", rows.TableKeptBitmap: "kept-bitmap",
 }
 
 // A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.

@@ -15,7 +15,7 @@ func (s *Shard) UpcomingSweeps(cursor []byte, before int64, limit int) (first []
 	next = s.Sweeps.Visit(cursor, before, limit, func(kind byte, argument []byte) {
 		switch kind {
 		case state.SweepJournal:
-			first = append(first, instances.LocatorKey(rows.Number(argument)))
+			first = append(first, instances.LocatorKey(rows.Number(argument)), instances.BitmapKey(rows.Number(argument)))
 		case state.SweepIDs:
 			first = append(first, s.starts.LikelyRow(argument[8:]))
 		case state.SweepMessage:

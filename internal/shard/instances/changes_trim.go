@@ -23,7 +23,7 @@ import (
 // other changes of its row keep their places, which cursors name. A row that has only gaps is deleted.
 //
 // So a first sweep goes through the rows in order. Where it leaves any, it schedules another for those rows, and so on.
-// Each change costs the look-up of an instance, so a sweep passes over the rows of which a sample shows that most must stay.
+// A sweep passes over the rows of which a sample shows that most must stay, since it would rewrite them for little.
 
 const (
 	// minChangeLife is the least time that a change is kept, however short the retention.
@@ -121,8 +121,7 @@ func (cl *ChangeLog) expectInstances(after, through uint64) {
 	}
 	for _, c := range changes {
 		if c.Version > 0 {
-			disk.Expect(LocatorKey(c.Instance))
-			disk.Expect(RowKey(c.Instance))
+			keptBitmap{cl.State}.expect(c.Instance)
 		}
 	}
 }
@@ -133,7 +132,7 @@ func (cl *ChangeLog) lookUpOnce() func(instance uint64) bool {
 	return func(instance uint64) bool {
 		isKept, found := known[instance]
 		if !found {
-			isKept = isStored(cl.Rows, instance) || cl.owesErasure(instance)
+			isKept = keptBitmap{cl.State}.has(instance) || cl.owesErasure(instance)
 			known[instance] = isKept
 		}
 		return isKept
@@ -200,7 +199,11 @@ func (cl *ChangeLog) trimRow(number uint64, isKept func(uint64) bool) (hasAny bo
 			cl.Rows.Delete(tombstoneKey(c.Instance))
 		}
 		if c.Version == 0 && !isOwed || isKept != nil && !isKept(c.Instance) {
-			if (c.Events > 0 || c.Erased) && cl.Slots.Contains(keys.Slot(c.Instance)) {
+			switch {
+			case c.Instance == 0:
+			case !cl.Slots.Contains(keys.Slot(c.Instance)):
+				keptBitmap{cl.State}.remove(c.Instance)
+			case c.Events > 0 || c.Erased:
 				*cl.Meta.LastLostChange = max(*cl.Meta.LastLostChange, number)
 			}
 			gap++

@@ -131,11 +131,13 @@ func (ki *Table) Review(row rows.Key) {
 
 // OnQueryConfirmed receives the time until which an instance is kept, which is zero if it is gone. A row has one query at a time.
 func (ki *Table) OnQueryConfirmed(query *record.InstanceQuery, ack *record.Ack) {
+	if until := ack.GetKeptUntil(); until != 0 {
+		// The instance's own sweep may take all of its second, and a question before that would only have to be repeated.
+		ki.Sweeps.At(max(until+state.Second, ki.Meta.Passed), state.SweepKeptID, query.Row)
+		return
+	}
 	id := rows.Load[record.KeptID](ki.Rows, query.Row)
 	switch {
-	case ack.GetKeptUntil() != 0:
-		ki.Sweeps.At(max(ack.KeptUntil, ki.Meta.Passed), state.SweepKeptID, query.Row)
-		return
 	case len(id.GetInstances()) > 0 && id.Instances[0] == query.Instance:
 		id.Instances = id.Instances[1:]
 	case query.Reach == nil || len(id.GetReaches()) == 0:
