@@ -90,7 +90,8 @@ func TestTrimmingTheChangeLogReadsNoInstance(t *testing.T) {
 	r.checkpoint()
 	require.Positive(t, c.rowCounts()["change"])
 
-	changes, before := c.rowCounts()["change"], r.store.DiskReads()
+	changes := c.rowCounts()["change"]
+	before := r.store.DiskReads()
 	c.outliveEverything()
 	require.Less(t, r.store.DiskReads()-before-changes, count/2)
 	require.Zero(t, c.rowCounts()["change"])

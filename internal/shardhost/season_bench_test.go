@@ -192,7 +192,8 @@ func BenchmarkSeason(b *testing.B) {
 	for range unjudged * roundsPerWait {
 		s.round(startsPerRound)
 	}
-	before, started := s.usage(), s.requests
+	before := s.usage()
+	started := s.requests
 	for b.Loop() {
 		for range judged * roundsPerWait {
 			s.round(startsPerRound)

@@ -61,7 +61,8 @@ func (c *scanner) next() []byte {
 		c.at++
 		return c.key()
 	}
-	key, value := c.it.Key(), c.value()
+	key := c.it.Key()
+	value := c.value()
 	if size := len(key) + len(value); size > maxPassedRow || len(c.data)+size > maxPassedBytes {
 		c.forgetBefore(key)
 		c.from = append(c.from, 0)

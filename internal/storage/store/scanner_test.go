@@ -66,7 +66,8 @@ func TestScansNearEachOtherAgreeWithAMap(t *testing.T) {
 		scan = func(depth int) {
 			at := &cursors[rng.IntN(1+int(seed)%len(cursors))]
 			*at = (*at + keys + rng.IntN(12) - 4) % keys
-			from, to := numbered(queue, *at), numbered(queue, *at+rng.IntN(40))
+			from := numbered(queue, *at)
+			to := numbered(queue, *at+rng.IntN(40))
 			want := model.between(from, to)
 			want = want[:min(len(want), 2+2*rng.IntN(20))]
 			var got []string
