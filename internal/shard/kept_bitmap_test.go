@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/shard/state"
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
@@ -74,25 +76,27 @@ func FuzzTheChangeLogKeepsExactlyTheInstancesThatAreKept(f *testing.F) {
 }
 
 func TestTrimmingTheChangeLogReadsNoInstance(t *testing.T) {
-	const count = 500
+	const count = 300
 	c := newCluster(t)
-	c.configure(time.Minute, 3*time.Minute)
-	c.endMany(count)
+	c.configure(24*time.Hour, 10*time.Second)
+	c.deploy("p", "start -> end")
 	r := c.shards[0]
-	r.checkpoint()
-	r.checkpoint()
-	c.now += 2*minute + 10_000
-	c.commit(r)
-	for c.rowCounts()["locator"] > 0 {
-		c.commit(r, work(0, 0, 4))
+	passOnDisk := func(span int64) {
+		r.checkpoint()
+		r.checkpoint()
+		c.now += span
+		c.settle()
 	}
-	r.checkpoint()
-	r.checkpoint()
-	require.Positive(t, c.rowCounts()["change"])
+	for n := range count {
+		c.must(fmt.Sprint(n), "k1", start("p", "", nil))
+	}
+	passOnDisk(20 * state.Second)
+	require.Zero(t, c.rowCounts()["instance"])
+	changeRows := c.rowCounts()["change"]
+	require.GreaterOrEqual(t, changeRows, count)
 
-	changes := c.rowCounts()["change"]
 	before := r.store.DiskReads()
-	c.outliveEverything()
-	require.Less(t, r.store.DiskReads()-before-changes, count/2)
-	require.Zero(t, c.rowCounts()["change"])
+	passOnDisk(2 * minute)
+	require.Less(t, c.rowCounts()["change"], changeRows-count+1, "only the latest changes are left")
+	require.Less(t, r.store.DiskReads()-before, changeRows+count/10)
 }
