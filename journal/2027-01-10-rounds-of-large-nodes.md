@@ -29,6 +29,56 @@ These are single runs of 20 s on a quiet machine with 32 cores and one disk.
 | Fill one lane before the next | A group's lane follows from its id, so that a sender knows it. Groups would have to move between loops. |
 | Count all lanes as one loop | It gives what one lane gave, which is 328 µs, and nothing to a node of four to seven cores. |
 
+## The result
+
+### Three nodes on one machine
+
+These ran in turn on a quiet machine, at 36,000 a second for 20 s, with 2,000 residents a node and without a profile for the compiler. No answer was wrong, and nothing was refused.
+The host withheld 8% of the time in the first run with the rule, and at most 1% in the others. An earlier series, in which it withheld 26 to 40%, showed nothing.
+
+| | Without the rule | With it |
+|---|---|---|
+| µs a shipment | 459, 462, 453 | 413, 331, 314 |
+| The same without the first 7 s | 418, 420, 411 | 399, 328, 307 |
+| A publication's median, ms | 18, 20, 17 | 51, 38, 38 |
+| The worst p99, ms | 39, 41, 38 | 185, 58, 59 |
+| KB written | 9.4, 9.3, 9.4 | 8.2, 8.4, 8.1 |
+| The disk was busy, % | 87, 87, 86 | 69, 45, 38 |
+
+| µs in the last pair | Before | After |
+|---|---|---|
+| Running entries | 139 | 115 |
+| Raft, the mesh, the router and the frontend | 75 | 45 |
+| The gateway | 31 | 24 |
+| Go's scheduler | 24 | 17 |
+| Sockets | 21 | 12 |
+| Reads; the leader's duties | 17; 17 | 14; 11 |
+| The log | 16 | 5 |
+| Checkpoints | 16 | 14 |
+| Applying write sets; packing them | 13; 10 | 12; 10 |
+| Comparisons and scrubs | 13 | 12 |
+| The view, the collector and the rest | 17 | 14 |
+
+**The cost fell by 30%, for 20 ms more of the median. The goal of 300 µs is missed by 14 to 31.** The limit is about 265, which these nodes take at twice the rate. A run this short also pays for each store's first comparison, which
+hashes all that is in memory. In two minutes on small nodes, comparisons took under 0.5%.
+
+### Twelve machines of eight cores
+
+Each is one run of 20 s on a new cluster. The newer build also has other changes of the day. The last three rows are switches on the branch `lost-fewer-shards-and-more-lanes` (`0c7df20d`).
+
+| µs of the engine and of the machine; worst median and p99; refused | 1,300 for each core | 2,000 |
+|---|---|---|
+| `4aaf1baa` | 417, 502; 54, 112; none | 332, 407; 105, 636; 5.9% |
+| **With the rule** | 359, 423; 73, 580; 2.7%, as the first run on new machines | **290, 357; 96, 279; 0.6%** |
+| And write sets always packed | 358, 412; 56, 125; none | 301, 354; 86, 271; 0.5% |
+| Packed, with five lanes | 387, 456; 60, 141; none | 311, 369; 94, 258; 0.3% |
+| Packed, with a shard for two cores | 345, 406; 59, 105; none | 292, 347; 76, 361; 2.4% |
+
+- **We guessed that the lanes or the network's bytes were the limit.** Neither is. More lanes only cost more, and packing sends 6.9 KB instead of 10.3 for the same CPU time of the machine.
+- **Half as many shards** save 2 to 4%, but refused more, and leave the leads fewer pieces to balance. We kept one for each core.
+- **A score of 2,000 is missed.** The machines complete that rate with a fifth of their time idle, but the median is then at the limit that the p99 must keep. At 1,300 they are 36% idle, and a write spends 15 ms in the mesh, 6 in the queue,
+  7 in the commit and 3 in being applied. A publication does that twice.
+
 ## Where the bytes go
 
 A shipment wrote 9.7 KB on three replicas. Three large nodes that share a disk of 500 MB/s stop there, at about 50,000 a second. We counted each write of three one-core nodes, on a crowded machine.
@@ -61,3 +111,10 @@ That is 0.55 KB, or 6%. It costs a moderately busy node up to twice the replay a
 | A pool of recycled segments | It cut discards from 170 to 47 MB/s at 50,000 a second, and the p99 stayed at 1.2 s. Those discards are of reserved files that were never written. |
 | Larger segments | We guessed that opening one sets the p99. Such a batch took 7 ms against 2.7, and 3 of the 80 that took over 20 ms were of that kind. |
 | Holding checkpoints to 3% of the cores | The p99 rose from 1.1 to 3.0 s. |
+
+## One-core nodes
+
+**Nothing here makes them cheaper, and no hold of ten minutes was made.** Profiles of one, two and eight cores are as flat as [before](2027-01-10-less-for-a-shipment.md). Apart from system calls, copying and finding rows,
+no function has 2% of the time on eight cores, and no line makes more than 4 of a shipment's 100 or so allocations.
+
+One cost grew with overload. At each tick the router looks at every call that is older than 50 ms, and those have left the processor's cache. It now fetches them ahead. In one pair of overloaded clusters, side by side, the tick fell from 0.9% to 0.4% of the nodes.
