@@ -79,6 +79,25 @@ Each is one run of 20 s on a new cluster. The newer build also has other changes
 - **A score of 2,000 is missed.** The machines complete that rate with a fifth of their time idle, but the median is then at the limit that the p99 must keep. At 1,300 they are 36% idle, and a write spends 15 ms in the mesh, 6 in the queue,
   7 in the commit and 3 in being applied. A publication does that twice.
 
+## The trunks' flush
+
+The latency budget lets a reply leave as soon as its entry has been applied. But between cells, a large node's calls and replies travel on the trunks, which the control loop flushes, and no lane's commit brings that forward.
+So each waited half an interval on average. **A node of eight or more cores now flushes its trunks twice in each interval,** as a relay does. That adds a bounded number of packets, however many lanes it has.
+
+On twelve simulated nodes with three lanes, a start's median fell from 27.0 to 18.4 ms, and a node's frames beyond its cell rose from 373 to 517 a second. That is the load of `TestLanesAddNoFramesBeyondTheCell`, with the simulated `Cores` set to eight.
+
+Twelve real machines agree about the mesh, but showed no gain for a whole request. Their hosts were busy. Each is one run at 1,300 for each core, with the switch on the branch `lost-four-flushes` (`951f0bc1`).
+
+| Flushes in an interval | 1 | 2 | 4 |
+|---|---|---|---|
+| Withheld by the hosts, % | 12 | 15 | 8 |
+| A write's wait for the mesh, ms | 24 | 20 | 13 |
+| A publication's median, ms | 90 | 94 | 80 |
+| Frames a second | 2,233 | 2,729 | 3,975 |
+| µs of the machine | 484 | 474 | 504 |
+
+Two cost nothing that these runs can show, and four about 5%, so we took two. Four deserve another try on calm hosts.
+
 ## Where the bytes go
 
 A shipment wrote 9.7 KB on three replicas. Three large nodes that share a disk of 500 MB/s stop there, at about 50,000 a second. We counted each write of three one-core nodes, on a crowded machine.

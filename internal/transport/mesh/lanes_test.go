@@ -155,6 +155,20 @@ func TestLanesAddNoFramesBetweenNodesThatShareNoGroup(t *testing.T) {
 	}
 }
 
+func TestANodeWithManyCoresFlushesItsTrunksTwiceAsOften(t *testing.T) {
+	framesWith := func(cores int) int {
+		r := ringRig(7).withLanes(slices.Repeat([]lane.Count{3}, 7)...)
+		for _, n := range r.nodes[1:] {
+			n.DirectPeers = 20
+			n.cores = cores
+		}
+		r.callFromAllLanes(time.Second)
+		return r.nodes[1].channels[lane.Trunk]
+	}
+	require.InEpsilon(t, 2*framesWith(manyCores-1), framesWith(manyCores), 0.1)
+	require.Equal(t, framesWith(manyCores), framesWith(64))
+}
+
 func TestTheControlLoopRunsNoTaskForALabel(t *testing.T) {
 	tasksWith := func(labels int) (ofSender, ofRelay int) {
 		r, _, _, _ := relayingRig()
