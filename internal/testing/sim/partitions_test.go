@@ -116,3 +116,20 @@ func TestNodesServeTheShardsThatHaveAQuorumAmongThem(t *testing.T) {
 		})
 	}
 }
+
+// A node is cut off from all others but one, whichever that is.
+func TestANodeReachesAShardThroughTheOnlyNodeThatReachesBoth(t *testing.T) {
+	t.Parallel()
+	for bridge := 1; bridge < 9; bridge++ {
+		t.Run(fmt.Sprint(bridge), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, reliablePlan(1, 9), func(w *world) {
+				lonely := w.nodes[0]
+				w.sever([]*node{lonely}, w.others(lonely, w.nodes[bridge]))
+				all(w, w.catalog().Shards, func(shard *stored.Placement) {
+					w.mustAnswerWithin(5*time.Second, lonely, cancellation(keys.New(shard.FirstSlot, 1<<30)), api.Code_NOT_FOUND)
+				})
+			})
+		})
+	}
+}

@@ -32,6 +32,9 @@ const (
 	firstPingTimeout = 4 * tick
 	// directSearch is how long a search for a leader asks only the group's replicas.
 	directSearch = 4 * tick
+	// neighbourSearch is how long it then goes through neighbours alone, which outlasts most elections. After that it also asks
+	// up to mostOutsiders other nodes.
+	neighbourSearch, mostOutsiders = time.Second, 8
 	// checkRouteAfter is how long a call goes without an answer before its route is checked.
 	checkRouteAfter = time.Second
 	// lateAfter is how long an acknowledgement may take beyond the round trip before its node is late, up to longestLateness in all.
@@ -171,6 +174,26 @@ func (r *Router) ping(route *route) {
 			others = others[turn%len(others):][:1]
 		}
 		r.pingAll(route, others)
+	}
+	if now-route.search.began >= neighbourSearch {
+		r.pingOutsider(route)
+	}
+}
+
+// pingOutsider asks one more node in each round, since the only one that reaches both sides of a cut need not be a neighbour.
+func (r *Router) pingOutsider(route *route) {
+	asked := slices.Concat(r.Neighbours(), r.ShardMap().Placement(route.group).GetReplicas())
+	var outsiders []uint64
+	for node := range r.ShardMap().Before(r.Self) {
+		if !slices.Contains(asked, node) && !r.Transport.Suspect(node) {
+			outsiders = append(outsiders, node)
+		}
+		if len(outsiders) == mostOutsiders {
+			break
+		}
+	}
+	if len(outsiders) > 0 {
+		r.pingAll(route, outsiders[route.search.rounds%len(outsiders):][:1])
 	}
 }
 

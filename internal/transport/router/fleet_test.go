@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -142,6 +143,7 @@ func (n *run) Silence(uint64) time.Duration           { return 0 }
 func (n *run) Unanswered(uint64) time.Duration        { return 0 }
 func (n *run) LostSince(uint64, time.Duration) bool   { return false }
 func (n *run) RoundTrip(uint64) (time.Duration, bool) { return 0, false }
+func (n *run) Before(uint64) iter.Seq[uint64]         { return slices.Values([]uint64{}) }
 func (n *run) NodeCount() int                         { return 4 }
 func (n *run) CatalogGroup() uint64                   { return 0 }
 func (n *run) Ended(group uint64) bool                { return n.knowsOfEnd && group == shard }

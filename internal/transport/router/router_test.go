@@ -1,6 +1,7 @@
 package router
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -99,6 +100,7 @@ func (r *rig) LostSince(node uint64, t time.Duration) bool { return r.lossAt[nod
 func (r *rig) Leader(uint64) uint64                        { return r.localLeader }
 func (r *rig) LeadsIn(uint64) uint64                       { return r.localTerm }
 func (r *rig) Stripe(group uint64) lane.Stripe             { return lane.Stripe(group % lane.Stripes) }
+func (r *rig) Before(uint64) iter.Seq[uint64]              { return slices.Values([]uint64{}) }
 func (r *rig) NodeCount() int                              { return r.nodeCount }
 func (r *rig) CatalogGroup() uint64                        { return shard }
 func (r *rig) Placement(group uint64) *record.Placement    { return r.groups[group] }
