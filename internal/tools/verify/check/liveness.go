@@ -358,22 +358,6 @@ func (l *liveness) inTouch(key, other record.Key, from, until record.Time) bool 
 	return true
 }
 
-// shardsWereApart reports whether, for at least half the time between two moments, a link between two nodes that could lead shards was cut.
-func (l *liveness) shardsWereApart(from, until record.Time) bool {
-	shards := l.groupsWhere(from, until, func(t *ownershipInterval) bool { return t.first <= t.last })
-	apart := 0
-	for i := l.tickOf(from); i <= l.tickOf(until); i++ {
-		leaders := l.mayLead(shards, i)
-		for link, cut := range l.cut {
-			if cut[i] && slices.Contains(leaders, link[0]) && slices.Contains(leaders, link[1]) {
-				apart++
-				break
-			}
-		}
-	}
-	return 2*apart > l.tickOf(until)-l.tickOf(from)
-}
-
 func (l *liveness) mayLead(groups []*group, i int) (nodes []string) {
 	for _, g := range groups {
 		nodes = append(nodes, l.quorate(g, i, l.majorityLag)...)

@@ -90,9 +90,7 @@ func activeInstancesAnswer(h *history, t *tally) {
 func leaderChangesAreRiddenOut(h *history, t *tally) {
 	for _, c := range h.Calls {
 		if c.Status > 0 && h.live.throughout(h.live.served[c.Node], c.Sent.Add(-deadline), c.Done) {
-			// A reply waits for the shards that its request has set off, and a node may reach two that cannot reach each other.
-			isUnknown := c.Status == http.StatusGatewayTimeout && !h.live.shardsWereApart(c.Sent, c.Done)
-			t.expect(!isUnknown && c.Title != unavailable, c.Done,
+			t.expect(c.Status != http.StatusGatewayTimeout && c.Title != unavailable, c.Done,
 				"%s %s got %s although every shard had a live majority within that node's reach", c.Op, c.Token, &c.Exchange)
 		}
 	}
