@@ -11,3 +11,4 @@ Each was written before its machines were started. One machine cannot answer the
 3. Does a new rule for moving leads, with one cell or two for each node, lower the refusals of 48 and of twelve machines near their capacity? A slow machine matters only where machines differ.
 4. On twelve eight-core machines, what do a longer batch interval, packed write sets, more lanes and fewer shards each gain? Three such nodes on one machine are limited by its disk.
 5. Does one controller for admission raise the capacity of 48 and of twelve machines, alone and with two cells for each node?
+6. Do more frequent flushes of the trunk lower the latency of twelve eight-core machines, and at what cost?
