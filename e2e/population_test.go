@@ -38,6 +38,7 @@ func TestResidentsThatOneGeneratorLoadedServeTwoOthers(t *testing.T) {
 	require.Contains(t, c.endpoint(0).refuses("bench", "shipments", "--population", "q", "--residents", "100", "--rate", "20"), "load it first")
 	output := c.inStep("shipments", "--population", "p", "--residents", "100", "--rate", "20", "--duration", "1s", "--json")
 	require.Regexp(t, `(?s)"wrong": 0,.*"residentsChecked": 300,.*"totalsChecked": true`, output)
+	require.Regexp(t, `(?s)"meanNode".*"logWriteMs".*"coreSpeed": [1-9]`, output)
 }
 
 func TestATinyNightLosesANodeAndNothingElse(t *testing.T) {

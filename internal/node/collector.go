@@ -81,6 +81,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if traffic, err := ownTraffic(); err == nil {
 		s.counter("disk_written_bytes_total", "Bytes that the node has written to disks. Only Linux tells.", float64(traffic.WriteBytes))
 	}
+	s.gauge("core_speed", "How many small sorts each core could lately do in a second, without the time that the host and other programs take. It compares machines and moments, within one build.", c.engine.Speed())
 	held, evictions := c.clients.Stats()
 	s.gauge("memory_budget_bytes", "The node's memory budget.", float64(c.budget))
 	s.gauge("client_memory_bytes", "Memory that clients' requests and replies occupy.", float64(held))
