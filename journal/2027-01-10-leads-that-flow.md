@@ -63,3 +63,52 @@ Twelve simulated nodes had the spread of the 400, and had been alike at the foun
 | **The rule,** with two | | 0 | 0 to 1.3 | 0 to 1.2 | 3.4 to 6.7 |
 
 A run had two to six moves in 72 s, and none in the 8 s that were measured at each rate.
+
+Three local one-core processes were offered 4,200 shipments a second, while a busy loop took half of one core. The runs alternated on a crowded machine. Before, the lead stayed in all three, and 20, 15 and 10% were refused.
+With the rule it moved in two, which refused 0 and 7%. It stayed in the third, which refused 19%. A traced run of that kind showed why: the other cores were only about 1.4 times as quick, which is where a whole third of the work breaks even.
+Refusals also shrink the slow shard's work, and so hide a part of its node's burden.
+
+## Two cells for each node
+
+Nodes with several cores are divided into cells a second time, by the same code, with their first mates as one more failure domain. Each has half of its shards in each cell. The second cell's two links replace the overlay's third ring,
+so a node still has eight, and the mean path is as long: 2.06 hops instead of 2.09 on 48 nodes, and 3.20 instead of 3.17 on 399.
+
+These runs were on separate two-core machines, each on a newly founded cluster, with every answer checked. The figures are the percent of starts refused, with the worst p99 in ms. The two halves had different machines.
+
+| Shipments a second for each core | 48 machines | | | 12 machines | | |
+|---|---|---|---|---|---|---|
+| **Even machines, the old admission** | **1,050** | **1,300** | µs at 1,050 | **1,050** | **1,300** | µs at 1,050 |
+| Before | 0.66 (987) | 6.4 (749) | 493 | 0.39 (201) | 4.2 (502) | 461 |
+| The rule | 0.82 (376) | 4.3 (685) | 497 | 0.47 (238) | 3.8 (470) | 488 |
+| The rule and two cells | 1.05 (332) | 6.0 (675) and 6.8 (695) | 511 | 0.01 (201) | 2.4 (314) and 5.4 (691) | 503 |
+| **The rule, and admission by one signal** | **1,250** | **1,450,** twice | Goodput at 2,100 | **1,250** | **1,450,** twice | Goodput at 2,100 |
+| One cell | 0.01 (212) | 1.70 (1,340), 0.14 (320) | 1,602 | 0 | 0.14 (351), 0 | 1,831 |
+| **Two cells** | 0 (158) | 0.28 (679), 0.00 (182) | 1,657 | 0 | 0 (350), 0 | 1,847 |
+
+The first half shows no gain beyond the noise for either change. The old admission refused on machines that were 16% idle, and those machines were so even that four in five burdens were within an eighth of their median. We nearly gave two cells up for that.
+Once starts were refused only for real delay, two cells won both pairs on 48, for 1% more processor time. **That is two pairs,** and the same build differed more between them than the two designs did. The rule alone was not measured against its predecessor under the new admission.
+
+With two cells, 1,450 is 87% of the best goodput on 48. At most 0.1% was refused there in one run of two, so the goal of 85% is near, and not yet shown to hold. No rate between 1,450 and 2,100 was tried, so the capacity of the twelve is unknown.
+
+On 12 machines two cells cost 3% and gained nothing that shows, as the model expects. Those have no rings for the new links to replace, and in the simulation a peer for Raft takes 146 frames a second where another takes 41. So second cells begin at 24 nodes.
+
+| | One cell | Two cells |
+|---|---|---|
+| Peers for Raft, usually and at most, where zones are even | 2 and 4 | 4 and 8 |
+| The odds that two failures among N nodes stop a shard | 2 in N − 1 | 4 in N − 1 |
+| The keys that then stop | 3 in N | 1.5 in N |
+| The odds that three lost disks lose a shard, for 48 nodes | 1 in 1,081 | 1 in 540, with half the keys |
+| The loss of a zone | stops nothing | stops nothing |
+| A restart or a drain gives a node's leads to | two others | four |
+| Moves when three nodes join a cluster of 24 to 45 | 12 to 21 | 21 to 32 |
+| Moves when 24 nodes become 36, and then 48 | 24 and 60 | 24 and 60 |
+
+The keys that are expected to stop are the same. An existing cluster moves half of its shards once, and copies two of three replicas of each.
+
+## What is in the way
+
+- **400 machines were not tried,** and neither were eight-core ones. The model gives two cells 0.84 on 400 against 0.85 for one cell on 12, but it knows nothing of the relays' work, which was 21% more for each shipment there.
+- **Following stays.** A machine that loses half of its time is full with no lead at all. Only moving its replicas would help, and its spells are shorter than a move.
+- **Burdens do not explain all.** On 48 overloaded machines they lay between 84 and 97 for most nodes, while those were 79 to 92% busy and held up for 6 to 26%. Three moves in four were still for hold-ups.
+- Nodes with one core have one shard, and so one cell.
+- A search asks each preferred leader for its shards at once, and asks singly for those that it does not lead. So it takes more calls while leads are away.

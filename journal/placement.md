@@ -1,7 +1,7 @@
 # Placing replicas when zones are uneven
 
 Date: 2027-01-01
-Status: current
+Status: current, and extended by [a second cell for each node](2027-01-10-leads-that-flow.md#two-cells-for-each-node)
 
 **The problem.** A shard lives in a cell of three nodes, so that a node has few peers. No shard may
 have two replicas on one machine or in one zone, where there are three. With zones of different

@@ -74,7 +74,7 @@ func (p *planner) renewArbiter(group *record.Placement) {
 	isOutdated := group.Arbiter != 0 && !slices.Contains(p.placer.arbiters(p.Members, replicas), p.Member(group.Arbiter))
 	isLacking := group.Arbiter == 0 && p.arbiterFor(group) != 0
 	if len(replicas) == replicasPerGroup && (isOutdated || isLacking) {
-		p.try(group, &record.Placement{FirstSlot: group.FirstSlot, LastSlot: group.LastSlot, Replicas: group.Replicas})
+		p.try(group, &record.Placement{FirstSlot: group.FirstSlot, LastSlot: group.LastSlot, Replicas: group.Replicas, InSecondCell: group.InSecondCell})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 // A cell is three to five nodes that replicate each other's shards. A node therefore replicates
 // with a handful of peers however large the cluster is, and two simultaneous failures rarely hit
-// the same shard.
+// the same shard. A node of a large cluster is in two cells; see second_cells.go.
 type cell []*record.Member
 
 // weight returns how many shards each of the cell's nodes is to lead. The smallest node decides, because it has to
@@ -30,7 +30,7 @@ func sortByFailureDomain(nodes []*record.Member) []*record.Member {
 // formCells divides nodes into cells, and keeps those of one size together where it can. It mixes quick nodes with slow ones.
 func (p *placer) formCells(nodes []*record.Member) (cells []cell) {
 	for _, class := range p.sizeClasses(nodes) {
-		cells = append(cells, p.mixSpeeds(dealCells(class))...)
+		cells = append(cells, p.mixSpeeds(p.partMates(dealCells(class)))...)
 	}
 	return cells
 }
@@ -66,11 +66,20 @@ func dealCells(nodes []*record.Member) []cell {
 	return cells
 }
 
-// cellsOf returns the cells that some nodes are in, and the nodes that are in none.
+// cellsOf returns the first cells that some nodes are in, and the nodes that are in none.
 func cellsOf(nodes []*record.Member) (cells []cell, unassigned []*record.Member) {
+	return cellsBy(nodes, firstCell)
+}
+
+// A cellField picks the number of one of a node's cells.
+type cellField func(*record.Member) *uint32
+
+func firstCell(node *record.Member) *uint32 { return &node.Cell }
+
+func cellsBy(nodes []*record.Member, field cellField) (cells []cell, unassigned []*record.Member) {
 	byNumber := map[uint32]cell{}
 	for _, node := range sortByFailureDomain(nodes) {
-		byNumber[node.Cell] = append(byNumber[node.Cell], node)
+		byNumber[*field(node)] = append(byNumber[*field(node)], node)
 	}
 	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
 		if number != 0 {
@@ -85,13 +94,19 @@ func cellsOf(nodes []*record.Member) (cells []cell, unassigned []*record.Member)
 func (m *Map) regroup() (changed []*record.Member) {
 	active := m.active()
 	for i, node := range active {
-		if isNew(node) {
-			active[i] = proto.CloneOf(node)
-		}
+		active[i] = proto.CloneOf(node)
 	}
 	weighNewcomers(active)
-	p := newPlacer(active)
-	cells, unassigned := cellsOf(active)
+	m.number(newPlacer(active).mendCells(cellsOf(active)), firstCell)
+	m.assignSecondCells(active)
+	return slices.DeleteFunc(active, func(node *record.Member) bool {
+		listed := m.Member(node.Id)
+		return node.Cell == listed.Cell && node.SecondCell == listed.SecondCell
+	})
+}
+
+// mendCells finds a cell for each unassigned node, and brings all to the right size.
+func (p *placer) mendCells(cells []cell, unassigned []*record.Member) []cell {
 	cells, unassigned = p.refill(cells, unassigned)
 	if len(unassigned) >= replicasPerGroup || len(cells) == 0 {
 		cells = append(cells, p.formCells(unassigned)...)
@@ -101,30 +116,27 @@ func (m *Map) regroup() (changed []*record.Member) {
 		at := leastBy(cells, func(c cell) int { return sizeMismatch(c, node) + 1000*len(c) + p.overlap(replicaSet(c), node) })
 		cells = slices.Replace(cells, at, at+1, p.formCells(append(cells[at], node))...)
 	}
+	return p.sortOutSizes(cells)
+}
 
-	cells = p.sortOutSizes(cells)
-
+// number writes the numbers of some cells into their nodes. A cell keeps the number that most of its nodes had, if that is free.
+func (m *Map) number(cells []cell, field cellField) {
 	last := uint32(0)
 	taken := map[uint32]bool{0: true}
 	for _, member := range m.Members {
-		last = max(last, member.Cell)
+		last = max(last, *field(member))
 	}
 	for _, c := range cells {
-		number := c.commonestNumber()
+		number := c.commonestNumber(field)
 		if taken[number] {
 			last++
 			number = last
 		}
 		taken[number] = true
 		for _, node := range c {
-			if node.Cell != number {
-				node = proto.CloneOf(node)
-				changed = append(changed, node)
-				node.Cell = number
-			}
+			*field(node) = number
 		}
 	}
-	return changed
 }
 
 // sortOutSizes forms new cells from those whose nodes differ in size, if that puts clearly more of their
@@ -182,13 +194,13 @@ func (p *placer) refill(cells []cell, unassigned []*record.Member) ([]cell, []*r
 	return slices.DeleteFunc(cells, func(c cell) bool { return len(c) == 0 }), unassigned
 }
 
-func (c cell) commonestNumber() uint32 {
+func (c cell) commonestNumber(field cellField) uint32 {
 	counts := map[uint32]int{}
 	for _, node := range c {
-		counts[node.Cell]++
+		counts[*field(node)]++
 	}
 	counts[0] = 0
-	return c[leastBy(c, func(node *record.Member) int { return -counts[node.Cell] })].Cell
+	return *field(c[leastBy(c, func(node *record.Member) int { return -counts[*field(node)] })])
 }
 
 // leastBy returns the index of the first item of least cost.

@@ -14,6 +14,7 @@
 //   - lost_changes.go: how the catalog's group gets back what it has lost with its disks.
 //   - survivors.go and given_up.go: how a group goes on with one replica, and keeps out the others.
 //   - plan.go, rebalancer.go and liveness.go: how shards are moved and split.
+//   - second_cells.go: why a node of a large cluster is in two cells.
 //   - weigh.go: how the speeds of machines decide their cells and their shares.
 package catalog
 

@@ -74,6 +74,7 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 	known := m.MemberAt(self.PeerAddress)
 	listing.Id = known.GetId()
 	listing.Cell = known.GetCell()
+	listing.SecondCell = known.GetSecondCell()
 	listing.Speed = known.GetSpeed()
 	listing.Draining = known.GetDraining()
 	listing.FirstDisk = known.GetFirstDisk()

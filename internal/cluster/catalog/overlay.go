@@ -20,9 +20,9 @@ const rings = 3
 // An Overlay is the graph through which nodes relay each other's frames. A node has the same few
 // links in a cluster of any size:
 //
-//   - The other nodes of its cell, since it sends them Raft's packets anyway.
+//   - The other nodes of its cells, since it sends them Raft's packets anyway.
 //   - Other nodes of its machine, since packets to them are cheap. They thereby share the machine's links.
-//   - Its two neighbours on each of a few rings, which pass through all nodes in a pseudorandom order.
+//   - Its two neighbours on each of a few rings, which pass through all nodes in a pseudorandom order. A second cell takes the place of the last ring.
 //
 // The paths in a random graph are almost as short as in any graph of its degree, and the loss of a few
 // nodes hardly lengthens them. A node that joins or leaves changes only its own neighbours' links.
@@ -57,12 +57,16 @@ func (o *Overlay) build() {
 	}
 	for ring := range rings {
 		order := shuffled(present, ring)
+		if ring == rings-1 {
+			order = slices.DeleteFunc(order, func(node *record.Member) bool { return node.SecondCell != 0 })
+		}
 		for i, node := range order {
 			o.link(node, order[(i+1)%len(order)])
 		}
 	}
 	cells, _ := cellsOf(present)
-	for _, c := range cells {
+	second, _ := cellsBy(present, secondCell)
+	for _, c := range slices.Concat(cells, second) {
 		for i, node := range c {
 			for _, other := range c[:i] {
 				o.link(node, other)
@@ -80,11 +84,12 @@ func (o *Overlay) link(a, b *record.Member) {
 
 // shuffled returns nodes in the order of one ring. The order of any two does not depend on the others.
 func shuffled(nodes []*record.Member, ring int) []*record.Member {
-	place := func(node *record.Member) uint64 {
-		var key [9]byte
-		binary.LittleEndian.PutUint64(key[:], node.Id)
-		key[8] = byte(ring)
-		return xxhash.Sum64(key[:])
-	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b *record.Member) int { return cmp.Compare(place(a), place(b)) })
+	return slices.SortedFunc(slices.Values(nodes), func(a, b *record.Member) int { return cmp.Compare(placeOnRing(a, ring), placeOnRing(b, ring)) })
+}
+
+func placeOnRing(node *record.Member, ring int) uint64 {
+	var key [9]byte
+	binary.LittleEndian.PutUint64(key[:], node.Id)
+	key[8] = byte(ring)
+	return xxhash.Sum64(key[:])
 }

@@ -34,14 +34,13 @@ type planner struct {
 	hasArbiters bool
 	Conditions
 	placer *placer
-	// replicaSets has, for each node, the nodes on which the shards that it leads belong.
-	replicaSets map[uint64]replicaSet
+	// memberships has those of each active node.
+	memberships map[uint64]memberships
 	// leads has the shards that each node will lead once the moves under way are over, and slots has
 	// the number of their slots.
 	leads map[uint64][]*record.Placement
 	slots map[uint64]float64
-	// weight has the weight of each active node's cell. fair has how many slots the node should lead, and mean the mean of that in its cell.
-	weight     map[uint64]int
+	// fair has how many slots each active node should lead, and mean the mean of that in its cells.
 	fair, mean map[uint64]float64
 	// spared has the nodes that are to get no new replica for now.
 	spared map[uint64]bool
@@ -82,7 +81,7 @@ func (c Conditions) silent(node uint64) bool { return c.Silent[node] }
 //  2. The catalog's group is moved if it is short of replicas or badly spread.
 //  3. Shards that are short of replicas are moved.
 //  4. Slots are passed from the nodes that lead most to those that lead least.
-//  5. Shards are brought into their leaders' cells, and those that are too large are split.
+//  5. Shards are brought into their leaders' cells, and those that are too large are split. A leader with two cells gets half of its slots in each.
 //  6. Groups are moved in place to change their arbiters.
 //
 // A move that cannot begin now, because one of its nodes is busy or silent, is left for a later
@@ -116,6 +115,7 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 func (p *planner) evenOut() {
 	p.balance()
 	p.eachShard(p.realign)
+	p.eachShard(p.switchCell)
 }
 
 // overburdened returns the slow nodes that hold more than their share. They are the bottleneck, so they get new replicas
@@ -175,7 +175,7 @@ func (m *Map) Draining() bool {
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
 	p := &planner{
 		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, slots: map[uint64]float64{}, busy: map[uint64]int{},
-		weight: map[uint64]int{}, fair: map[uint64]float64{}, mean: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
+		fair: map[uint64]float64{}, mean: map[uint64]float64{}, Conditions: conditions, lastID: m.LastGroup,
 	}
 	p.hasArbiters = slices.ContainsFunc(m.Members, func(node *record.Member) bool { return node.Arbiter != record.Member_NEVER })
 	for _, shard := range m.Shards {
@@ -184,17 +184,15 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 	for _, move := range m.Moves {
 		p.account(move)
 	}
-	cells, _ := cellsOf(active)
-	total := totalPower(cells...)
-	for _, c := range cells {
-		for i, lead := range c.leads() {
-			node := c[i]
-			p.weight[node.Id] = c.weight()
-			p.mean[node.Id] = c.power() * keys.Slots / total
-			p.fair[node.Id] = max(fewestSlots, lead*p.mean[node.Id])
-		}
+	p.memberships = p.placer.enrol(p.holdersOf)
+	total := 0.0
+	for _, node := range active {
+		total += p.memberships[node.Id].lead()
 	}
-	p.replicaSets = p.placer.replicaSets(cells, func(leader uint64) []*record.Member { return m.activeOf(NodesOf(p.leads[leader]...)) })
+	for node, s := range p.memberships {
+		p.mean[node] = s.mean() * keys.Slots / total
+		p.fair[node] = max(fewestSlots, s.lead()*keys.Slots/total)
+	}
 	return p
 }
 
@@ -308,7 +306,7 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 
 // parts returns how many shards a number of slots should be divided into, for a node to lead.
 func (p *planner) parts(slots float64, leader uint64) uint32 {
-	weight := float64(p.weight[leader])
+	weight := p.memberships[leader].weight()
 	return uint32(min(max(1, slots*weight/p.mean[leader]+0.25), weight, slots))
 }
 
@@ -317,7 +315,7 @@ func (p *planner) divide(from *record.Placement, first, last uint32, leader uint
 	slots := last - first + 1
 	n := p.parts(float64(slots), leader)
 	for i := range n {
-		shards = append(shards, &record.Placement{FirstSlot: first + i*slots/n, LastSlot: first + (i+1)*slots/n - 1, Replicas: p.standIn(p.replicaSets[leader], from)})
+		shards = append(shards, p.placeIn(p.membershipFor(from, leader, shards), from, first+i*slots/n, first+(i+1)*slots/n-1))
 	}
 	return shards
 }
@@ -349,7 +347,7 @@ func (p *planner) repair(shard *record.Placement) {
 		return
 	}
 	leader := shard.Replicas[0]
-	if p.replicaSets[leader] == nil {
+	if p.memberships[leader] == nil {
 		leader = p.lightest(candidates)
 		if p.slots[leader]+size(shard) > highShare*p.fair[leader] && len(left) > 0 {
 			leader = p.lightest(left)
@@ -417,11 +415,11 @@ func (p *planner) transfer(donor, recipient uint64, slots float64) {
 // realign brings a shard into its leader's cell, and splits one that is too large for a core.
 func (p *planner) realign(shard *record.Placement) {
 	leader := shard.Replicas[0]
-	if p.replicaSets[leader] == nil {
+	if p.memberships[leader] == nil {
 		return
 	}
-	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.standIn(p.replicaSets[leader], shard))))
-	if misplaced || len(p.leads[leader]) < p.weight[leader] && p.parts(size(shard), leader) > 1 {
+	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.standIn(p.memberships[leader].of(shard).replicas, shard))))
+	if misplaced || float64(len(p.leads[leader])) < p.memberships[leader].weight() && p.parts(size(shard), leader) > 1 {
 		p.give(shard, leader)
 	}
 }

@@ -27,8 +27,9 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range, ge
 
 func spread(parts []keys.Range, places []*record.Placement) (shards []*record.Placement) {
 	for i, slots := range parts {
+		place := places[i*len(places)/len(parts)]
 		shards = append(shards, &record.Placement{
-			Id: uint64(i + 1), FirstSlot: slots.First, LastSlot: slots.Last, Replicas: places[i*len(places)/len(parts)].Replicas,
+			Id: uint64(i + 1), FirstSlot: slots.First, LastSlot: slots.Last, Replicas: place.Replicas, InSecondCell: place.InSecondCell,
 		})
 	}
 	return shards

@@ -726,6 +726,8 @@ type Member struct {
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
 	// each other's shards.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Another cell, with other nodes, that has half of its shards. Zero stands for none; see catalog/second_cells.go.
+	SecondCell uint32 `protobuf:"varint,402,opt,name=second_cell,json=secondCell,proto3" json:"second_cell,omitempty"`
 	// How fast its cores are, in percent of the mean. Zero stands for 100; see catalog/weigh.go.
 	Speed uint32 `protobuf:"varint,400,opt,name=speed,proto3" json:"speed,omitempty"`
 	// The node is to hold no replicas: draining because an operator said so, or gone because it
@@ -871,6 +873,13 @@ func (x *Member) GetCell() uint32 {
 	return 0
 }
 
+func (x *Member) GetSecondCell() uint32 {
+	if x != nil {
+		return x.SecondCell
+	}
+	return 0
+}
+
 func (x *Member) GetSpeed() uint32 {
 	if x != nil {
 		return x.Speed
@@ -900,7 +909,9 @@ type Placement struct {
 	// Node ids. The first is the preferred leader.
 	Replicas []uint64 `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// A fourth node, or zero. It never changes; see raft/recovery/arbiter.go.
-	Arbiter       uint64 `protobuf:"varint,5,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
+	Arbiter uint64 `protobuf:"varint,5,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
+	// The shard belongs in the second cell of its preferred leader.
+	InSecondCell  bool `protobuf:"varint,402,opt,name=in_second_cell,json=inSecondCell,proto3" json:"in_second_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +979,13 @@ func (x *Placement) GetArbiter() uint64 {
 		return x.Arbiter
 	}
 	return 0
+}
+
+func (x *Placement) GetInSecondCell() bool {
+	if x != nil {
+		return x.InSecondCell
+	}
+	return false
 }
 
 // Move replaces a group with successors, which take over its slots. Its id is that of the first
@@ -2206,7 +2224,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\fformer_peers\x18\n" +
 	" \x03(\tR\vformerPeers\x12\x1f\n" +
 	"\vpassed_over\x18\v \x01(\tR\n" +
-	"passedOver\"\xd8\x04\n" +
+	"passedOver\"\xfa\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -2224,7 +2242,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x0ein_leader_zone\x18\v \x01(\bR\finLeaderZone\x12 \n" +
 	"\vfirst_trial\x18\x91\x03 \x01(\rR\n" +
 	"firstTrial\x12\x12\n" +
-	"\x04cell\x18\b \x01(\rR\x04cell\x12\x15\n" +
+	"\x04cell\x18\b \x01(\rR\x04cell\x12 \n" +
+	"\vsecond_cell\x18\x92\x03 \x01(\rR\n" +
+	"secondCell\x12\x15\n" +
 	"\x05speed\x18\x90\x03 \x01(\rR\x05speed\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +
 	"\x04gone\x18\n" +
@@ -2232,14 +2252,15 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aArbiter\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\b\n" +
 	"\x04ALSO\x10\x01\x12\b\n" +
-	"\x04ONLY\x10\x02\"\x8d\x01\n" +
+	"\x04ONLY\x10\x02\"\xb4\x01\n" +
 	"\tPlacement\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\x04R\breplicas\x12\x18\n" +
-	"\aarbiter\x18\x05 \x01(\x04R\aarbiter\"I\n" +
+	"\aarbiter\x18\x05 \x01(\x04R\aarbiter\x12%\n" +
+	"\x0ein_second_cell\x18\x92\x03 \x01(\bR\finSecondCell\"I\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12-\n" +
 	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\xa9\x02\n" +

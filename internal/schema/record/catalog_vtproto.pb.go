@@ -746,6 +746,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.SecondCell != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondCell))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.FirstTrial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTrial))
 		i--
@@ -906,6 +913,18 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InSecondCell {
+		i--
+		if m.InSecondCell {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Arbiter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Arbiter))
@@ -2509,6 +2528,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.FirstTrial != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstTrial))
 	}
+	if m.SecondCell != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SecondCell))
+	}
 	if m.Arbiter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Arbiter))
 	}
@@ -2540,6 +2562,9 @@ func (m *Placement) SizeVT() (n int) {
 	}
 	if m.Arbiter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Arbiter))
+	}
+	if m.InSecondCell {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5244,6 +5269,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondCell", wireType)
+			}
+			m.SecondCell = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondCell |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Arbiter", wireType)
@@ -5466,6 +5510,26 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InSecondCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InSecondCell = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
