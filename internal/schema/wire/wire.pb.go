@@ -3163,8 +3163,7 @@ type Report struct {
 	Version string `protobuf:"bytes,170,opt,name=version,proto3" json:"version,omitempty"`
 	// The jobs of the shards that it leads, and the workers that poll it.
 	Queues []*api.JobQueue `protobuf:"bytes,171,rep,name=queues,proto3" json:"queues,omitempty"`
-	// If one of these is set, the message is no part of a survey.
-	Speed         *Speed          `protobuf:"bytes,5,opt,name=speed,proto3" json:"speed,omitempty"`
+	// If this is set, the message is no part of a survey.
 	StoreCheck    *api.StoreCheck `protobuf:"bytes,6,opt,name=store_check,json=storeCheck,proto3" json:"store_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3249,90 +3248,11 @@ func (x *Report) GetQueues() []*api.JobQueue {
 	return nil
 }
 
-func (x *Report) GetSpeed() *Speed {
-	if x != nil {
-		return x.Speed
-	}
-	return nil
-}
-
 func (x *Report) GetStoreCheck() *api.StoreCheck {
 	if x != nil {
 		return x.StoreCheck
 	}
 	return nil
-}
-
-// Speed asks a node how fast and how busy it has been since it was last asked, or answers that.
-type Speed struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Answer bool                   `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	// In a question: the node is to measure its speed until the next one.
-	Measure bool `protobuf:"varint,2,opt,name=measure,proto3" json:"measure,omitempty"`
-	// The work that one core does in a second. It is zero if it was not measured.
-	PerCore float64 `protobuf:"fixed64,3,opt,name=per_core,json=perCore,proto3" json:"per_core,omitempty"`
-	// The share of its cores for which the node had work.
-	Busy          float64 `protobuf:"fixed64,4,opt,name=busy,proto3" json:"busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Speed) Reset() {
-	*x = Speed{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Speed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Speed) ProtoMessage() {}
-
-func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Speed.ProtoReflect.Descriptor instead.
-func (*Speed) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *Speed) GetAnswer() bool {
-	if x != nil {
-		return x.Answer
-	}
-	return false
-}
-
-func (x *Speed) GetMeasure() bool {
-	if x != nil {
-		return x.Measure
-	}
-	return false
-}
-
-func (x *Speed) GetPerCore() float64 {
-	if x != nil {
-		return x.PerCore
-	}
-	return 0
-}
-
-func (x *Speed) GetBusy() float64 {
-	if x != nil {
-		return x.Busy
-	}
-	return 0
 }
 
 type Leadership struct {
@@ -3349,7 +3269,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3281,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3294,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{29}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -3425,7 +3345,7 @@ type PassedLeases_Lease struct {
 
 func (x *PassedLeases_Lease) Reset() {
 	*x = PassedLeases_Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3357,7 @@ func (x *PassedLeases_Lease) String() string {
 func (*PassedLeases_Lease) ProtoMessage() {}
 
 func (x *PassedLeases_Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3456,7 @@ type Arbitration_Note struct {
 
 func (x *Arbitration_Note) Reset() {
 	*x = Arbitration_Note{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3468,7 @@ func (x *Arbitration_Note) String() string {
 func (*Arbitration_Note) ProtoMessage() {}
 
 func (x *Arbitration_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3526,7 @@ type Arbitration_Testimony struct {
 
 func (x *Arbitration_Testimony) Reset() {
 	*x = Arbitration_Testimony{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3538,7 @@ func (x *Arbitration_Testimony) String() string {
 func (*Arbitration_Testimony) ProtoMessage() {}
 
 func (x *Arbitration_Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +3922,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x16\n" +
 	"\x06passes\x18\x05 \x01(\rR\x06passes\x12\x1a\n" +
-	"\bpriority\x18\x06 \x01(\x11R\bpriority\"\xed\x02\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriority\"\xc4\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x18\n" +
@@ -4010,15 +3930,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05leads\x18\x04 \x03(\v2\x1c.millrace.wire.v1.LeadershipR\x05leads\x121\n" +
 	"\bactivity\x18Z \x01(\v2\x15.millrace.v1.ActivityR\bactivity\x12\x19\n" +
 	"\aversion\x18\xaa\x01 \x01(\tR\aversion\x12.\n" +
-	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x12-\n" +
-	"\x05speed\x18\x05 \x01(\v2\x17.millrace.wire.v1.SpeedR\x05speed\x128\n" +
+	"\x06queues\x18\xab\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x128\n" +
 	"\vstore_check\x18\x06 \x01(\v2\x17.millrace.v1.StoreCheckR\n" +
-	"storeCheck\"h\n" +
-	"\x05Speed\x12\x16\n" +
-	"\x06answer\x18\x01 \x01(\bR\x06answer\x12\x18\n" +
-	"\ameasure\x18\x02 \x01(\bR\ameasure\x12\x19\n" +
-	"\bper_core\x18\x03 \x01(\x01R\aperCore\x12\x12\n" +
-	"\x04busy\x18\x04 \x01(\x01R\x04busy\"\x82\x01\n" +
+	"storeCheckJ\x04\b\x05\x10\x06\"\x82\x01\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
@@ -4039,7 +3953,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),                // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),             // 1: millrace.wire.v1.Reply.Status
@@ -4076,30 +3990,29 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(*Workers)(nil),               // 32: millrace.wire.v1.Workers
 	(*Supply)(nil),                // 33: millrace.wire.v1.Supply
 	(*Report)(nil),                // 34: millrace.wire.v1.Report
-	(*Speed)(nil),                 // 35: millrace.wire.v1.Speed
-	(*Leadership)(nil),            // 36: millrace.wire.v1.Leadership
-	(*PassedLeases_Lease)(nil),    // 37: millrace.wire.v1.PassedLeases.Lease
-	(*Arbitration_Note)(nil),      // 38: millrace.wire.v1.Arbitration.Note
-	(*Arbitration_Testimony)(nil), // 39: millrace.wire.v1.Arbitration.Testimony
-	(*api.Response)(nil),          // 40: millrace.v1.Response
-	(api.Reason)(0),               // 41: millrace.v1.Reason
-	(*record.ControlEntry)(nil),   // 42: millrace.record.v1.ControlEntry
-	(*record.Ack)(nil),            // 43: millrace.record.v1.Ack
-	(*api.ActivateJobs)(nil),      // 44: millrace.v1.ActivateJobs
-	(*api.Request)(nil),           // 45: millrace.v1.Request
-	(*record.Change)(nil),         // 46: millrace.record.v1.Change
-	(*record.Member)(nil),         // 47: millrace.record.v1.Member
-	(*api.Activity)(nil),          // 48: millrace.v1.Activity
-	(*api.JobQueue)(nil),          // 49: millrace.v1.JobQueue
-	(*api.StoreCheck)(nil),        // 50: millrace.v1.StoreCheck
+	(*Leadership)(nil),            // 35: millrace.wire.v1.Leadership
+	(*PassedLeases_Lease)(nil),    // 36: millrace.wire.v1.PassedLeases.Lease
+	(*Arbitration_Note)(nil),      // 37: millrace.wire.v1.Arbitration.Note
+	(*Arbitration_Testimony)(nil), // 38: millrace.wire.v1.Arbitration.Testimony
+	(*api.Response)(nil),          // 39: millrace.v1.Response
+	(api.Reason)(0),               // 40: millrace.v1.Reason
+	(*record.ControlEntry)(nil),   // 41: millrace.record.v1.ControlEntry
+	(*record.Ack)(nil),            // 42: millrace.record.v1.Ack
+	(*api.ActivateJobs)(nil),      // 43: millrace.v1.ActivateJobs
+	(*api.Request)(nil),           // 44: millrace.v1.Request
+	(*record.Change)(nil),         // 45: millrace.record.v1.Change
+	(*record.Member)(nil),         // 46: millrace.record.v1.Member
+	(*api.Activity)(nil),          // 47: millrace.v1.Activity
+	(*api.JobQueue)(nil),          // 48: millrace.v1.JobQueue
+	(*api.StoreCheck)(nil),        // 49: millrace.v1.StoreCheck
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	40, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	41, // 3: millrace.wire.v1.Reply.reason:type_name -> millrace.v1.Reason
-	42, // 4: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	43, // 5: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
+	39, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	40, // 3: millrace.wire.v1.Reply.reason:type_name -> millrace.v1.Reason
+	41, // 4: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	42, // 5: millrace.wire.v1.Reply.ack:type_name -> millrace.record.v1.Ack
 	8,  // 6: millrace.wire.v1.Reply.finding:type_name -> millrace.wire.v1.Finding
 	15, // 7: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
 	18, // 8: millrace.wire.v1.Reply.allowance:type_name -> millrace.wire.v1.Allowance
@@ -4109,35 +4022,34 @@ var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	12, // 12: millrace.wire.v1.QuotaReport.search_millis:type_name -> millrace.wire.v1.QuotaTrade
 	14, // 13: millrace.wire.v1.QuotaAnswer.starts:type_name -> millrace.wire.v1.QuotaLoan
 	14, // 14: millrace.wire.v1.QuotaAnswer.search_millis:type_name -> millrace.wire.v1.QuotaLoan
-	44, // 15: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	43, // 15: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
 	17, // 16: millrace.wire.v1.Lease.permit:type_name -> millrace.wire.v1.Permit
-	37, // 17: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
+	36, // 17: millrace.wire.v1.PassedLeases.leases:type_name -> millrace.wire.v1.PassedLeases.Lease
 	2,  // 18: millrace.wire.v1.Succession.step:type_name -> millrace.wire.v1.Succession.Step
 	19, // 19: millrace.wire.v1.Succession.passed:type_name -> millrace.wire.v1.PassedLeases
-	45, // 20: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
+	44, // 20: millrace.wire.v1.Gather.request:type_name -> millrace.v1.Request
 	3,  // 21: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
 	4,  // 22: millrace.wire.v1.Arbitration.purpose:type_name -> millrace.wire.v1.Arbitration.Purpose
-	38, // 23: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
-	39, // 24: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
+	37, // 23: millrace.wire.v1.Arbitration.note:type_name -> millrace.wire.v1.Arbitration.Note
+	38, // 24: millrace.wire.v1.Arbitration.answer:type_name -> millrace.wire.v1.Arbitration.Testimony
 	26, // 25: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
 	5,  // 26: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	46, // 27: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	45, // 27: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
 	6,  // 28: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	47, // 29: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	46, // 29: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
 	29, // 30: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	47, // 31: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
+	46, // 31: millrace.wire.v1.Greeting.founders:type_name -> millrace.record.v1.Member
 	32, // 32: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	36, // 33: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	48, // 34: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	49, // 35: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	35, // 36: millrace.wire.v1.Report.speed:type_name -> millrace.wire.v1.Speed
-	50, // 37: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
-	38, // 38: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 33: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	47, // 34: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	48, // 35: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	49, // 36: millrace.wire.v1.Report.store_check:type_name -> millrace.v1.StoreCheck
+	37, // 37: millrace.wire.v1.Arbitration.Testimony.note:type_name -> millrace.wire.v1.Arbitration.Note
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -4153,7 +4065,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
