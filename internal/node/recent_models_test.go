@@ -388,7 +388,8 @@ func TestWaitStatesHaveCallsAndHeldTokens(t *testing.T) {
 	found := m.search("element-instances/wait-states", key)
 	require.Len(t, found, 2)
 	require.Subset(t, found[0].(members)["details"], members{"waitStateType": "CHILD", "calledProcessInstanceKey": child})
-	require.Subset(t, found[1].(members)["details"], members{"waitStateType": "RESUMPTION"})
+	require.Subset(t, found[1].(members)["details"], members{"waitStateType": "RESUMPTION", "dueDate": nil})
+	require.Contains(t, found[1].(members)["details"], "repetitions", "the Python SDK needs the members of a timer")
 	m.equalJSON(`[{"elementId":"bill","waitingCount":1},{"elementId":"ship","waitingCount":1}]`, m.call(200, "GET /v2/process-instances/%s/statistics/wait-states", key)["items"])
 }
 

@@ -113,3 +113,8 @@ erasure = client.delete_process_instances_batch_operation(
 )
 assert client.get_batch_operation(erasure.batch_operation_key).batch_operation_type == "DELETE_PROCESS_INSTANCE"
 assert len(client.search_batch_operations().items) == 2
+
+client.deploy_resources_from_files(["tour-waits.bpmn"])
+caller = client.create_process_instance(data=sdk.ProcessCreationById.from_dict({"processDefinitionId": "tour-caller"})).process_instance_key
+[wait] = search(client.search_element_instance_wait_states, sdk.ElementInstanceWaitStateQuery, processInstanceKey=caller)
+assert wait.details.wait_state_type == "CHILD"

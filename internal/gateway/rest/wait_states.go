@@ -35,7 +35,7 @@ type WaitStateDetails struct {
 	CorrelationKey    *string      `json:"correlationKey,omitempty"`
 	SignalName        string       `json:"signalName,omitempty"`
 	DueDate           DueDate      `json:"dueDate" doc:"A timer's is in milliseconds since 1970, and a user task's is RFC 3339."`
-	Repetitions       *int32       `json:"repetitions,omitempty" doc:"Always 0 for a timer."`
+	Repetitions       *int32       `json:"repetitions,omitempty" doc:"Always 0 for a timer, a child and a resumption."`
 	TaskKey           Key          `json:"taskKey,omitzero"`
 	ChildKey          Key          `json:"calledProcessInstanceKey,omitzero"`
 	Expression        string       `json:"expression,omitempty"`
@@ -76,8 +76,9 @@ func detailsOf(s *api.WaitState) WaitStateDetails {
 	case "TIMER": // Only boundary events and event subprocesses have cycles, and no element needs those.
 		d.DueDate.Millis = w.DueAt
 		d.Repetitions = new(int32)
-	case "CHILD":
+	case "CHILD", "RESUMPTION": // Camunda's Python SDK fails a whole page unless each item has the members of one of its six types.
 		d.ChildKey = Key(w.Key)
+		d.Repetitions = new(int32)
 	case "USER_TASK":
 		d.TaskKey = Key(w.Key)
 		d.DueDate.Text = NullableText(s.DueDate)
