@@ -127,6 +127,7 @@ func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 		states[part.State] = true
 		endedAt = max(endedAt, part.EndedAt)
 		whole.CreatedAt = min(whole.CreatedAt, part.CreatedAt)
+		whole.PredatesRestore = whole.PredatesRestore || part.PredatesRestore
 		whole.Expected += part.Expected
 		whole.Completed += part.Completed
 		whole.Failed += part.Failed
@@ -304,7 +305,9 @@ func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Durati
 
 func (c batchCoordinator) spreadTo(slots keys.Range, b *api.Batch, stored bool, deadline time.Duration, success *api.Response, done func(*api.Response)) {
 	cmd := &record.Command{
-		Batch: &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
+		Batch: &api.Batch{
+			Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders, PredatesRestore: b.PredatesRestore,
+		},
 	}
 	var failure *api.Response
 	finish := func() {

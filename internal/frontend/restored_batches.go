@@ -13,6 +13,7 @@ import (
 //
 // The rule: in a restored cluster, the catalog's leader gives every shard what any has. It leaves an operation that some shards
 // had lacked since well before the backup. That has got 504, and its client may not expect it to go on.
+// The cluster serves meanwhile, so a shard that gets an operation this late gives it only the instances of the backup.
 
 const (
 	// aroundBackup is far longer than a request lasts, and than clocks differ.

@@ -11,7 +11,11 @@ It leaves one that had been `CREATED` for over a minute before the backup, since
 
 **A wrong guess.** The first version sent the operations as the list has them, which is without their filters. The test therefore has a process that must be spared.
 
-**Cost.** One read of all shards by each new leader of a restored cluster's catalog. As with a repeat, a shard that gets the operation late also takes the instances that it has started by then.
+**A bug that the fix caused.** A shard that got the operation late also took the instances that it had started by then. An independent check started instances as soon as
+a restored cluster was ready, and 51 of them were cancelled, in 3 of 6 restores. Now a shard says whether its part is older than the restore, and the others then end their parts at the
+backup's last key. That also holds for a repeat or a resumption. It costs one field of `Batch`.
+
+**Cost.** One read of all shards by each new leader of a restored cluster's catalog.
 An erasure by data whose filter the other shards had dropped ends as `FAILED`, and says so.
 
 **Test.** `TestARestoredClusterCompletesABatchOperationThatOnlySomeShardsHad` in `internal/testing/sim`.

@@ -142,6 +142,9 @@ func (bo *Operations) Update(sent *api.Batch) state.Result {
 	case part == nil:
 		b := &api.Batch{Key: sent.Key, Plan: sent.Plan, Fingerprint: sent.Fingerprint, Actor: sent.Actor, CreatedAt: bo.Meta.Now}
 		part = &record.BatchPart{Batch: b, LastBlock: bo.Meta.Block, Slot: bo.Slots.First}
+		if sent.PredatesRestore {
+			part.LastBlock = bo.Meta.SkippedBlock
+		}
 		bo.Rows.Put(batchAgeKey(b), rows.NumberValue(b.Key))
 		bo.Sweeps.At(bo.Meta.Now+bo.Meta.Settings.DedupWindow+batchLife, state.SweepBatch, rows.NumberValue(b.Key))
 	}
@@ -230,6 +233,7 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 	if operation != 0 {
 		if part := bo.load(operation); part != nil && scope.HasBatch(part.Batch.Plan) {
 			bo.explainFailures(part.Batch)
+			part.Batch.PredatesRestore = part.LastBlock < bo.Meta.SkippedBlock && bo.wasLastRolledBackByRestore()
 			answer.Batches = []*api.Batch{part.Batch}
 		}
 		return answer
@@ -255,6 +259,11 @@ func (bo *Operations) Read(operation uint64, scope *api.Scope) *api.Batches {
 		answer.Batches = append(answer.Batches, b)
 	}
 	return answer
+}
+
+// wasLastRolledBackByRestore reports whether Meta.SkippedBlock is where a restore, and not an accepted loss, has begun a new history.
+func (bo *Operations) wasLastRolledBackByRestore() bool {
+	return bo.Meta.Generation > 0 && len(bo.Meta.Losses.GetRollbacks()) == int(bo.Meta.RollbacksBeforeRestore)+1
 }
 
 // listed returns the keys of the newest operations, and then of the others that have not ended.
