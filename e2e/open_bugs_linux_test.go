@@ -28,6 +28,7 @@ const longScriptLimit = 7 * time.Minute
 var longScripts = flag.Bool("long-scripts", false, "also run the long scripts of the open bugs")
 
 var bugScripts = []bugScript{
+	{openBug: "renewal-passes-job-limit", folder: "operator"},
 	{openBug: "departed-loop-refuses-messages", folder: "delivery", long: true},
 	{openBug: "changes-need-every-shard", folder: "record", long: true},
 	{openBug: "catalog-outage-multiplies-wait", folder: "time", long: true},

@@ -13,7 +13,7 @@ Waiting for the settling alone would have made jobs depend on the catalog, or on
 
 **Cost.** A node that starts without the catalog serves its first poll up to 3 s later.
 
-**The renewal of a lapsed lease** is no bug. It hands out nothing, and its worker is at work on the job whether or not it is refused. Accepting it makes the job count again, so no
+**The renewal of a lapsed lease** is [still open](2027-01-10-renewal-passes-job-limit.md), and does less harm. It hands out nothing, and its worker is at work on the job whether or not it is refused. Accepting it makes the job count again, so no
 further one goes out until there is room. Refusing it would send the job to a second worker, and more would be at work.
 
 **Test.** `TestANodeThatHasJustStartedObeysALimitThatWasSetWithoutIt` in `internal/testing/sim`.

@@ -12,6 +12,9 @@
 
 **Test.** `TestATimerStartThatIsQueuedDoesNotOutlastItsDeletion` in `internal/testing/sim`, in which four of six seeds fail without the fix.
 
-**Why the neighbours are no bug** (start-logged-after-deletion). A start that is unanswered when the deletion is acknowledged overlaps it, so a linearizable history may put it first.
+**Why the neighbours are not mended** (start-logged-after-deletion). A start that is unanswered when the deletion is acknowledged overlaps it, so a linearizable history may put it first.
 A call begins with its parent's `CHILD_REQUESTED`, and each attempt to deliver it chooses the version anew, so it overlaps in the same way. No design can end the overlap without waiting for every shard:
 a leader may have appended the start just before it was cut off, and its successor must then commit it. A check at the leader would only shorten the overlap, at a cost for every start. The guarantees now say so.
+
+An independent review has kept the call as a known issue. It has no request that is still unanswered, so a client can see the acknowledgement, then no child, and then one of the deleted version.
+The guarantees used to rule that out.
