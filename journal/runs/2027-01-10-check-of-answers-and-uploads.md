@@ -23,6 +23,7 @@ An independent tester read `f8aff963`, `d698fc66`, `fa569a3a`, `769a4314`, `ff72
 - Uploads by 22 combinations of roles and tenants, to instances of two tenants. A repeat after the job's completion got the first answer, and a sealed lease token was accepted.
   Refused bodies of 9 MiB got their status through curl, Node's `fetch`, `httpx` and `http.client`.
 - Polls at a restart. A job came after 0.1 s with the catalog. Without it, one came after 3.1 s, also for a type without a limit, where the earlier build took 0.1 to 0.6 s. None got 503.
+- Request ids whose minute ended just after an outage of 50 s. All 12 repeats got their first answers 80 s after those, and none did from the earlier build.
 - Paging back and forth by `endDate`, in both directions, with two filters and two sizes.
 - Holds, statistics and compensation of instances with long journals that version 4 or the earlier build had begun. A multi-instance that version 4 has completed still gives its handlers no variables of `beforeAll`.
 - Replay of loops with and without parallel paths: the same for two harmless changes, and different for swapped turns.
@@ -38,6 +39,6 @@ An independent tester read `f8aff963`, `d698fc66`, `fa569a3a`, `769a4314`, `ff72
 
 ## Leads
 
-- Nothing here tried `ff726404` or the dedup window after an outage on real nodes, nor job streams at a restart, nor uploads by the Java client.
+- Nothing here tried `ff726404` on real nodes, nor job streams at a restart, nor uploads by the Java client.
 - A restore does not complete an erasure by data whose filter the other shards had dropped. It ends as `FAILED`.
 - A rolling restart from `4aaf1baa` to this build left the first node without a leader of the catalog for a minute. Both are of cluster version 5. Restarting all nodes at once worked, and so did rolling from version 4.
