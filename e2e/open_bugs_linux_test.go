@@ -39,7 +39,6 @@ var bugScripts = []bugScript{
 	{openBug: "arbiter-in-zone-of-replica", folder: "replication", long: true},
 	{openBug: "counts-never-answer", folder: "stress", long: true},
 	{openBug: "old-versions-slow-restart", folder: "stress", long: true},
-	{openBug: "slow-node-prefers-starts", folder: "design", long: true, byChance: true},
 }
 
 func TestOpenBugs(t *testing.T) {

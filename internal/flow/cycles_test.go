@@ -31,7 +31,7 @@ func runCycles(a *admission, from, until time.Duration, starts int, all ...*cycl
 				a.observe(Usage{Process: c.process, Work: work, TimerWork: work, TimersFired: 1 + c.steps, Turns: c.steps, Occurrences: 1, Periods: c.period}, now)
 			}
 			for range starts {
-				if !a.admit(Ticket{Flow: ID{Start, c.process}}, speed, 0, now).Refuses() {
+				if !a.admit(Ticket{Flow: ID{Start, c.process}}, speed, now).Refuses() {
 					c.due = append(c.due, now+c.period)
 				} else {
 					refused[c.process]++

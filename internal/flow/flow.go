@@ -16,12 +16,12 @@
 //     publications of one message name.
 //  3. The classes share the window by weighted fair queueing, and the flows of a class share its part equally. So a flow that
 //     asks for little is served at once, however long the other queues are, and many processes' starts count for no more than one's.
-//  4. A start is charged for all the work that its process has been seen, or is predicted, to cause for each start.
-//     Each process may take on work at the same rate, the level. The level falls while requests are
-//     delayed, and rises otherwise. So the heaviest processes are refused first, and alone. While requests to
-//     running instances are behind, all starts together are held to a small share. Timer cycles, whose work never ends, have a budget of their own.
-//     While a live follower loses ground, all starts together are held to what that one can do; see followers.go.
-//  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
+//  4. One controller says how much work all starts together may bring. It goes by the delay of the oldest accepted work; see throttle.go.
+//     The machine's speed bounds that, and so does a live follower that loses ground; see followers.go.
+//     Each process may take on work at the same rate, the level, so the heaviest processes are refused first, and alone.
+//     A start is charged for all the work that its process has been seen, or is predicted, to cause for each start.
+//     Steps that no queue shows yet are forecast; see predicted.go and lives.go. Timer cycles, whose work never ends, have a budget of their own.
+//  5. Other nodes hear of refusals, and shed most of the starts that a shard would refuse before they send them.
 //     A node that is too slow for its clients turns them away; see [Intake]. Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
 //     by the share that deliveries are getting.
@@ -112,6 +112,8 @@ type Ticket struct {
 type Usage struct {
 	Process uint64
 	Work    Work
+	// Waits is how often one of its instances waits, by the model, or zero if that is not known.
+	Waits int
 	// Ended counts its instances that have ended.
 	Ended int
 	// TimerWork is the part of Work that was spent on the timers that fired.
@@ -152,7 +154,7 @@ type Pace struct {
 	Assured Work
 	// Rivals is for how many other shards' leaders on its core that allows.
 	Rivals float64
-	// RefusesStarts says that it has just refused some for their load.
+	// RefusesStarts says that it has just refused some because it is behind.
 	RefusesStarts bool
 	// Cold says that the node's stores do not fit in memory, so that work on idle instances is far slower than that.
 	Cold bool

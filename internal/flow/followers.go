@@ -141,7 +141,7 @@ func (p *progress) assumeSlow(applied uint64, lag time.Duration, leaderSpeed flo
 		p.movedAt = now
 	}
 	p.applied = applied
-	p.speed = cmp.Or(p.adopted, yieldingLevel*leaderSpeed)
+	p.speed = cmp.Or(p.adopted, thirdLevel*leaderSpeed)
 	p.needs = maxLoss + targetLoss
 	p.lag = lag
 }

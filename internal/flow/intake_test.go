@@ -26,7 +26,7 @@ func newSlowLoop() *slowLoop {
 // round has a request come, and the loop get to its queue after a wait.
 func (l *slowLoop) round(wait time.Duration) {
 	l.now += 2 * probeEvery
-	l.Strained(true)
+	l.strained(true, l.now)
 	l.now += wait
 	for _, f := range l.queued {
 		f()
@@ -38,28 +38,28 @@ func TestOnlyASustainedWaitStrainsANode(t *testing.T) {
 	l := newSlowLoop()
 	l.round(0)
 	l.round(5 * time.Second)
-	require.False(t, l.Strained(true), "one pause")
+	require.False(t, l.strained(true, l.now), "one pause")
 	l.round(0)
 	for range 2 {
 		l.round(2 * lateForStarts)
 	}
-	require.True(t, l.Strained(true))
-	require.False(t, l.Strained(false), "starts are refused first")
+	require.True(t, l.strained(true, l.now))
+	require.False(t, l.strained(false, l.now), "starts are refused first")
 	for range 2 {
 		l.round(2 * lateForAll)
 	}
-	require.True(t, l.Strained(false))
+	require.True(t, l.strained(false, l.now))
 	l.held = heldWhileLate
-	require.False(t, l.Strained(true), "it holds few calls")
+	require.False(t, l.strained(true, l.now), "it holds few calls")
 	l.held = 2 * heldWhileLate
 
 	l.now += 2 * shedFor
-	require.False(t, l.Strained(true), "the waits are old")
+	require.False(t, l.strained(true, l.now), "the waits are old")
 	for range 2 {
 		l.round(2 * lateForAll)
 	}
 	l.round(0)
-	require.False(t, l.Strained(true), "one quick round ends it")
+	require.False(t, l.strained(true, l.now), "one quick round ends it")
 }
 
 func TestAStrainedNodeRefusesOnlyItsHeavySources(t *testing.T) {
@@ -68,12 +68,30 @@ func TestAStrainedNodeRefusesOnlyItsHeavySources(t *testing.T) {
 	for range 3 {
 		passed := 0
 		for range 1000 {
-			if l.Admit(heavy) {
+			if l.hasTurn(heavy, l.now) {
 				passed++
 			}
 		}
 		require.Equal(t, passedWhileLate, passed)
-		require.True(t, l.Admit(light))
+		require.True(t, l.hasTurn(light, l.now))
 		l.now += Tick
 	}
+}
+
+func TestNoStartPassesWhileAWriteIsTurnedAway(t *testing.T) {
+	l := newSlowLoop()
+	for range 2 {
+		l.round(2 * lateForAll)
+	}
+	from := func(source uint64) func() uint64 { return func() uint64 { return source } }
+	for l.Admit(ReadRequest, from(1)) {
+	}
+	require.True(t, l.Admit(StartRequest, from(2)), "a flood of reads stops no start")
+	for l.Admit(OtherWrite, from(3)) {
+	}
+	for process := range uint64(60) {
+		require.False(t, l.Admit(StartRequest, from(10+process)))
+	}
+	l.now += shedFor
+	require.True(t, l.Admit(StartRequest, from(2)))
 }

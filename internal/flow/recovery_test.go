@@ -71,7 +71,7 @@ func TestStartsGoOnAfterAnOverloadWhoseCostShowsOnlyLater(t *testing.T) {
 	startsIn := func(length time.Duration) int {
 		l.forget()
 		l.run(length, func() {
-			l.offer(3*seasonRate/100, job{flow: heavyStarts, cost: 20 * time.Microsecond, results: 2, ofResult: ms / 2})
+			l.offer(3*seasonRate/100, job{flow: heavyStarts, cost: 20 * time.Microsecond, results: 2, waits: 2, ofResult: ms / 2})
 		})
 		return l.done[heavyStarts] / int(length.Seconds())
 	}

@@ -8,6 +8,7 @@ type Refusal = api.Refusal
 // The refusals. Their words complete a sentence about the shard.
 var (
 	QueueFull      = Refusal{Reason: api.Reason_QUEUE_FULL, Words: "its queue for such requests is full"}
+	LaterSteps     = Refusal{Reason: api.Reason_OVER_SHARE, Words: "the later steps of this process's instances would be more than the shard can do in time"}
 	TimersLate     = Refusal{Reason: api.Reason_TIMERS_LATE, Words: "the timers of this process are running late"}
 	TimersCrowded  = Refusal{Reason: api.Reason_TIMERS_CROWDED, Words: "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"}
 	CyclesFull     = Refusal{Reason: api.Reason_CYCLES_FULL, Words: "the timer cycles of this process take all the time that the shard has for cycles: make them rarer or cheaper, or add nodes"}

@@ -8,34 +8,44 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func passed(s *Shedder, shard uint64, now time.Duration) (n int) {
-	for range 1000 {
-		if !s.Judge(shard, 7, now).Refuses() {
-			n++
+// shed offers a shard 1,000 starts a second, of which it takes some share, and returns the share that the shedder passed on.
+func shed(s *Shedder, taken float64, from, until time.Duration) float64 {
+	var passed, credit float64
+	for now := from; now < until; now += ms {
+		credit = min(credit+taken, 10)
+		if s.Judge(1, 7, now).Refuses() {
+			continue
+		}
+		passed++
+		if credit >= 1 {
+			credit--
+		} else {
+			s.Refused(1, 7, OverShare, 3, now)
 		}
 	}
-	return n
+	return passed / float64((until-from)/ms)
+}
+
+func TestAShedderRefusesNothingForAShardThatRefusesAFew(t *testing.T) {
+	for _, taken := range []float64{0.99, 0.9, 0.75} {
+		require.EqualValues(t, 1, shed(new(Shedder), taken, 0, 10*time.Second), taken)
+	}
 }
 
 func TestShedderFollowsAShardsRefusals(t *testing.T) {
 	s := new(Shedder)
-	now := time.Minute
 	for range 500 {
-		s.Refused(1, 7, OverShare, 1, now)
+		s.Refused(1, 7, OverShare, 1, 0)
 	}
-	require.Greater(t, passed(s, 1, now), 490, "one batch of refusals counts as one")
+	require.EqualValues(t, 1, shed(s, 1, 0, time.Second), "one batch of refusals sheds nothing")
 
-	for range 100 {
-		now += Tick
-		s.Refused(1, 7, OverShare, 1, now)
-	}
-	now += 3 * shedPausePerNode / 2
-	require.InDelta(t, 1000*minShedShare, passed(s, 1, now), 2, "a few always get through, to find out")
-	require.Equal(t, 1000, passed(s, 2, now), "other shards are not affected")
+	shed(s, 0, time.Second, 5*time.Second)
+	require.InDelta(t, minShedShare, shed(s, 0, 5*time.Second, 10*time.Second), 0.005, "a few always get through, to find out")
 	for range 1000 {
-		require.Empty(t, s.Judge(1, 8, now), "nor are other processes")
+		require.Empty(t, s.Judge(2, 7, 10*time.Second), "other shards are not affected")
+		require.Empty(t, s.Judge(1, 8, 10*time.Second), "nor are other processes")
 	}
-	require.Equal(t, 1000, passed(s, 1, now+shedFor), "silence ends it")
+	require.EqualValues(t, 1, shed(s, 1, 10*time.Second+shedFor, 12*time.Second), "silence ends it")
 }
 
 // offerThroughShedders has some nodes offer a shard 2,240 starts a second, as under overload on 400 machines. It returns

@@ -73,7 +73,7 @@ func (a *admission) lacksCredit(payer, started *account, depth, maxCharge float6
 	if payer.crowd == 1 || a.tenantsSpent[payer.tenant] < depth {
 		return false
 	}
-	cost, _ := started.costOfStart(maxCharge)
+	cost := started.costOfStart(maxCharge)
 	return payer.spent+cost*payer.crowd > depth
 }
 

@@ -27,12 +27,15 @@ type intakeBackend struct {
 }
 
 func (b *intakeBackend) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	switch {
-	case !b.intake.Strained(req.GetStart() != nil), req.GetActivateJobs() != nil, b.intake.Admit(maphash.Comparable(b.seed, sourceOf(ctx, req))):
+	kind, refusal := flow.OtherWrite, writeForSlowNode
+	if req.GetStart() != nil {
+		kind = flow.StartRequest
+	} else if req.Role() == api.RoleRead {
+		kind, refusal = flow.ReadRequest, readForSlowNode
+	}
+	if req.GetActivateJobs() != nil || b.intake.Admit(kind, func() uint64 { return maphash.Comparable(b.seed, sourceOf(ctx, req)) }) {
 		b.next.Submit(ctx, req, done)
-	case req.Role() == api.RoleRead:
-		done(readForSlowNode)
-	default:
-		done(writeForSlowNode)
+	} else {
+		done(refusal)
 	}
 }

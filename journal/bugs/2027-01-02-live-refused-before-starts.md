@@ -48,3 +48,8 @@ In five such floods of a simulated cluster no client was refused, even before th
 A light process's starts are still accepted while a flood of one message name is refused, as P10 demands.
 
 **Review.** An independent review read the fix, saw its tests fail without the yielding, and ran the mixed load three times: with the callers on another core, on the nodes' core, and there beside a busy loop. No message or job result was refused, and sampled timers were at most 1.2 s late. At 7,500 shipments a second on three nodes, no start was refused.
+
+## The rest, later
+
+Requests behind costly deadlines (timers-crowd-out-requests) were still refused after 2 s in the queue, although no router sends a second attempt any more. With [one signal and one controller](../2027-01-10-one-throttle.md), they wait for up to 5 s,
+unless they would not fit even without any start, and the starts give way meanwhile. `TestTheCostlyDeadlinesOfASuddenOverloadGetNoRequestRefused` is now an ordinary test. Such requests still wait for seconds.

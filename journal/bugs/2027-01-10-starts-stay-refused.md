@@ -54,9 +54,16 @@ After the backup's scrub was added, 75 tests of overloads, reads and backups end
 A process's later steps are now divided by the rate at which its open instances were started, if that is more than its recent starts. That ends the first cause where no instance has ended yet. Expiry keeps to its crowded pace while starts are refused.
 In one pair of runs side by side, generations 3 to 12 accepted 66,000 starts instead of 16,000, and the first to accept over 10,000 was the eighth instead of the thirteenth. Both builds collapsed again after each recovery.
 
+## The fourth cause, in part
+
+With [one signal and one controller](../2027-01-10-one-throttle.md), a start is charged for each wait in its model before any has been seen. An independent check's case offers three nodes of 256 MiB 8,500 shipments a second with waits of 15 s.
+They took 370,000 to 450,000 starts at full speed, and timers were 18 to 22 s late. They now take 2,500 a second, and timers were at most 2.4 s late in one run. `TestAStartIsChargedForItsWaitsBeforeAnyInstanceHasEnded` shows it.
+The cost is that bulk imports are slower.
+
 ## Still open
 
-- The fourth cause, which is now the main one. The node took 135,000 starts at 85 to 107 µs each, and then needed over a minute for their later steps. It does so again after each recovery. A start would have to be charged for a whole life from the model, before any has been seen.
+- In that run the sixth to eighth generations still accepted under 300 starts a second, and requests took up to 14 s. By then the stores were twice the memory and expiry had begun, and the nodes could not do the later steps of 830 starts a second each.
+  The price of a cold step is a constant. It would have to be learned from the first cold steps, in the node's CPU time and with expiry.
 - The node holds refused writes until their deadline, about 17,000 of them in these runs, and other clients repeat without a bound.
 
 **Tests.** In `internal/flow`, the tests named `TestStartsAreWelcomeAgain…` cover the fixes, and `TestStartsGoOnAfterAnOverloadWhoseCostShowsOnlyLater` is expected to fail.

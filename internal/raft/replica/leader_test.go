@@ -28,7 +28,7 @@ var cheap = flow.Ticket{Flow: flow.Own, Cost: 1}
 
 func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
 	got := answers{}
-	q := newProposalQueue(nil, 0)
+	q := newProposalQueue(nil)
 	q.add(cheap, []byte("a"), got.of("proposed"), 0)
 	q.stampBatch(Stamp{Earliest: 100, Latest: 100}, 0)
 	proposeNext(&q, 7)
@@ -39,7 +39,7 @@ func TestOnlyProposedCommandsAreInDoubtWhenTheLeadIsLost(t *testing.T) {
 
 func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 	got := answers{}
-	q := newProposalQueue(nil, 0)
+	q := newProposalQueue(nil)
 	q.add(cheap, []byte("a"), got.of("proposed"), 0)
 	q.stampBatch(Stamp{Earliest: 100, Latest: 100}, 0)
 	proposeNext(&q, 7)
@@ -55,7 +55,7 @@ func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 }
 
 func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
-	q := newProposalQueue(nil, 0)
+	q := newProposalQueue(nil)
 	q.add(cheap, []byte("early"), nil, 0)
 	_, uncertainty := q.stampBatch(Stamp{Earliest: 100, Latest: 120}, 0)
 	require.EqualValues(t, 20, uncertainty)
@@ -71,7 +71,7 @@ func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
 }
 
 func TestLongWaitsForTheClocksOverlap(t *testing.T) {
-	q := newProposalQueue(nil, 0)
+	q := newProposalQueue(nil)
 	q.add(cheap, []byte("early"), nil, 0)
 	q.stampBatch(Stamp{Earliest: 0, Latest: 1000}, 0)
 	q.add(cheap, []byte("late"), nil, 200*time.Millisecond)
@@ -85,7 +85,7 @@ func TestLongWaitsForTheClocksOverlap(t *testing.T) {
 
 func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *testing.T) {
 	const ms = time.Millisecond
-	q := newProposalQueue(nil, 0)
+	q := newProposalQueue(nil)
 	for i, at := range []Stamp{{Earliest: 100, Latest: 101}, {Earliest: 101, Latest: 106}, {Earliest: 102, Latest: 104}} {
 		q.add(cheap, []byte("a"), nil, 0)
 		q.stampBatch(at, 0)
@@ -98,7 +98,7 @@ func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *test
 }
 
 func TestALargeBatchBecomesSeveralEntries(t *testing.T) {
-	q := newProposalQueue(nil, 0)
+	q := newProposalQueue(nil)
 	for _, size := range []int{maxEntryBytes / 2, maxEntryBytes / 2, maxEntryBytes + 1, 1} {
 		q.add(cheap, make([]byte, size), nil, 0)
 	}
