@@ -1,0 +1,53 @@
+# One signal and one controller for starts
+
+Date: 2027-01-10
+Status: current. It replaces the level's rules and the shedder of [flows](2027-01-01-flows.md).
+
+## The problem
+
+Clusters refused starts at 60% of their best goodput, while a fifth of their time was idle. Two independent studies of `7db3989f` showed why.
+
+- **Admission refused on latency.** A shard was saturated once no request had passed within 50 ms for 400 ms, and then refused every start while the delay was over 120 ms. But cores slow down by a third or a half
+  for spells, with no stolen time to show it. In a hold of ten minutes, 30% of the publications in such periods took over 100 ms, and 0.16% in the others.
+- **Each refusal was multiplied.** It halved what the receiving node passed on. On three crowded nodes that shedder made 81% of the refusals, the delay rule 12%, and the buckets 2%. On 12 to 48, the delay rule made 66 to 98%.
+- **Requests that had queued for 400 ms suspended their process for a second,** under the name of late timers. That was 224 of 419 refusals on 42 machines, and most of those in the runs below.
+- The layers passed causes to each other as English, and no metric had them.
+
+## The options
+
+| option | outcome |
+|---|---|
+| Raise both thresholds by 150 ms, and let bulk work give way for longer | Built as `0360915b`, on the branch `lost-later-thresholds`. With a longer batch interval as well, it had halved the refusals of a hold, from 8.1 to 4.3%. It leaves the suspension and the shedder, and loses below. |
+| Halve the starts a second of the process that uses most, and raise all by a step | Not built. Halving refuses half where a tenth is missing, and a rate for each process cannot hold 5,000 processes of one tenant that each start less than once a second. |
+| **Give the starts what the shard is getting done, less what works the delay off** | Chosen. It keeps the buckets, the tenants' shares and the cost of a start, and replaces all that moved the level. |
+
+`flow/throttle.go` has the rule. The signal is the age of the oldest unapplied entry or queued request to a running instance. Its target is 0.8 s, and falls to 0.2 s in ten seconds of delay.
+That replaces saturation, congestion, yielding, wariness, the floor of the busiest flow, the surcharge for timers, and the suspension for queued requests.
+The shedder passes on one and a half times what the shard accepts, so it refuses nothing until the shard refuses a third. `flow/lives.go` charges a start for its model's waits.
+
+So it is not the single controller that the design review asked for. The limits for slow followers, cycles, dry runs' steps and crowded due times remain, since no delay shows those in time.
+So do the intake and the gateway's shedder, which guard a node's loop and a client's connections, where no shard can see.
+
+## The numbers
+
+NUMBERS
+
+## What failed, and wrong guesses
+
+- **We took the meter for a measure of time.** A whole shipment is 2,800 units, which is nominally 28 µs. A full one-core node applies about 15 million units a second, and not 100 million, and its cores spend over 200 µs on that shipment.
+  So the throttle goes by work that is really getting done, and a later step is priced in the node's time. Pricing it by the speed that timers can count on made the room swing fivefold from tick to tick.
+- **A rise of 10% a tick** made the rate swing between nothing and twice the capacity, every six seconds. It is now 2%, and more as far as the node is idle.
+- **Keeping the suspension for queued requests** beside the throttle stopped all starts for 1.5 s in every four. Without it, one pair of runs on a crowded machine accepted 208,000 starts instead of 184,000.
+- **A flow whose commands had shown no cost counted as 30,000 units each,** so ordinary load looked like a flood, and its queues were closed at one second.
+- **A start that was refused in its queue counted as one that cost nothing.** With 1,000 processes the estimate fell to a thirtieth, and their tenant got 30% of the shard instead of half.
+- **Scaling a bucket's debt down with the level** forgave the debts of a tenant's many processes.
+- **Pricing steps as cold only once the stores have outgrown the memory** came two generations late in the season's overload: 281,000 starts were accepted, and timers were 11.3 s late.
+  Going by the room that is left gave 2.4 s.
+- **Pricing them by the share of the core that the host gives** refused a storm that fitted.
+- **A shedder that only follows the accepted rate** used 30% of a shard that refuses in bursts. Its share now also doubles while no refusal comes.
+
+## What it costs
+
+- In a slow spell and at the beginning of an overload, requests wait instead of starts being refused. The score's p99 gains nothing from it.
+- A population that does not end grows by at most 5,000 shipments a second for each core, and by 830 where the stores will not fit in memory. Loading residents is that much slower.
+- A REST client with few connections fills them before the delay reaches the target, so client-queue-hides-overload takes longer to end in refusals.
