@@ -61,9 +61,6 @@ func (c Class) weight() float64 {
 	return [...]float64{Live: 2, Start: 1, Due: 4, Background: 1, Overdue: 0.25}[c]
 }
 
-// turnFor returns the virtual time that some work takes in the class.
-func (c Class) turnFor(cost Work) Work { return Work(float64(cost) / c.weight()) }
-
 func (c Class) refusable() bool { return c == Live || c == Start }
 
 // An ID names a flow. For Start the source is a process definition, and for the timers of Due it is a process.

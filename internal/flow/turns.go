@@ -13,6 +13,17 @@ import (
 type turns[T any] struct {
 	classes     [classes]classTurns[T]
 	virtualTime Work
+	// startsYield says that requests to running instances are waiting in an overload. The starts then get less, so that a backlog forms
+	// in their queues, where it can still be refused, and not in those of the steps that they cause.
+	startsYield bool
+}
+
+// turnFor returns the virtual time that some work takes in a class.
+func (t *turns[T]) turnFor(class Class, cost Work) Work {
+	if class == Start && t.startsYield {
+		return Work(float64(cost) / yieldingWeight)
+	}
+	return Work(float64(cost) / class.weight())
 }
 
 type classTurns[T any] struct {
@@ -48,7 +59,7 @@ func (t *turns[T]) next() (next *queue[T]) {
 			continue
 		}
 		q := c.first()
-		if ends := c.servedUntil + q.id.Class.turnFor(q.nextCost()); next == nil || ends < earliest {
+		if ends := c.servedUntil + t.turnFor(q.id.Class, q.nextCost()); next == nil || ends < earliest {
 			next = q
 			earliest = ends
 		}
@@ -72,7 +83,7 @@ func (c *classTurns[T]) first() *queue[T] {
 // served charges for a command that has been taken from the flow that was next.
 func (t *turns[T]) served(q *queue[T], cost Work) {
 	c := &t.classes[q.id.Class]
-	c.servedUntil += q.id.Class.turnFor(cost)
+	c.servedUntil += t.turnFor(q.id.Class, cost)
 	t.virtualTime = max(t.virtualTime, c.servedUntil)
 	c.virtualTime = max(c.virtualTime, q.nextServed)
 	q.nextServed += cost * c.crowd(q)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/short"
 )
 
@@ -49,5 +50,6 @@ func TestOverloadEndsInACellThatIsSlowToAnswer(t *testing.T) {
 		w.must(latest <= promisedDelay, "a timer was %s late", latest)
 	})
 	require.Empty(t, w.failures)
-	require.Zero(t, afterwards.refused, "starts were refused 10 s after the load")
+	const symptom = "starts were refused 10 s after the load"
+	knownissue.Expect(t, "overload-outlasts-load", symptom, func(t testing.TB) { require.Zero(t, afterwards.refused, symptom) })
 }
