@@ -10,7 +10,8 @@ import "time"
 //
 // The rule: nothing is refused while the delay is within a target. Beyond it, the starts get what the shard is really getting
 // done, less what it takes to work the excess off in drainTime. So the refusals are in proportion to what is missing. The target is
-// high at first, and falls while the delay lasts, so that a real overload does not keep requests waiting.
+// high at first, and falls while the delay lasts, so that a real overload does not keep requests waiting. Nor does it
+// excuse starts that bring far more than a slow spell could explain.
 type throttle struct {
 	// allowed is zero while nothing is held back.
 	allowed float64
@@ -48,5 +49,8 @@ func (t *throttle) tick(delay time.Duration, done throughput, least float64, ref
 		t.allowed = max(fits, t.allowed*(1+(fullRise+idleRise*(1-done.busy))*(1-float64(delay)/float64(target))))
 	default:
 		t.allowed = 0
+	}
+	if most := max(least, toleratedExcess*done.all); delay > excessAfter && (t.allowed == 0 || t.allowed > most) {
+		t.allowed = most
 	}
 }
