@@ -2,7 +2,7 @@
 
 Date: 2027-01-01
 
-Status: built, and partly measured. It replaces the throttle of [admission](admission.md). [What is left](#what-is-left) lists the figures that were still short, which [a later entry](2027-01-01-flows-measured.md) takes up.
+Status: built, and partly measured. [One throttle](2027-01-10-one-throttle.md) has replaced the rules that move its level. It replaces the throttle of [admission](admission.md). [What is left](#what-is-left) lists the figures that were still short, which [a later entry](2027-01-01-flows-measured.md) takes up.
 
 ## The problem
 

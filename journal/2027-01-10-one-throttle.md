@@ -30,7 +30,31 @@ So do the intake and the gateway's shedder, which guard a node's loop and a clie
 
 ## The numbers
 
-NUMBERS
+**On separate machines of two cores,** with the build before the last two changes below. Each figure is one run, on the same machines, and gives the starts refused and the p99 in ms.
+
+| Offered for each core | 48, before | 48, after | 12, before | 12, after |
+|---|---|---|---|---|
+| 1,250 | 0.37%, 181 | 0.01%, 212 | 0 | 0 |
+| 1,450 | 1.29%, 302 | 1.70%, 1,340; again 0.14%, 320 | 0.25%, 163 | 0.14%, 351; again 0 |
+| 2,100 | 18.8%, 1,016 | 14.6%, 3,215 | 7.0%, 630 | 6.9%, 1,863 |
+| Goodput at 2,100 | 1,602 | 1,602 | 1,904 | 1,831 |
+
+So the capacity on 48 is between 78 and 90% of the best goodput, where it was under 78%. The goodput is no higher, and results waited three times as long in an overload.
+
+**Three one-core nodes,** six clusters side by side on one machine, with their data in memory, for 30 s each. In the second column of each pair, a busy program took a third of each core for 1 to 4 s, every 2 to 8 s.
+The host withheld 23 to 32% of the time in these rounds. The table has the starts accepted a second, the share refused, and the p99 in ms. The runs were ended before their journals were checked.
+
+| Offered; with spells | Before | The simple patch | This | Before, spells | The simple patch, spells | This, spells |
+|---|---|---|---|---|---|---|
+| 4,301; 4,649 (a first build) | 4,194, 2.4%, 355 | 4,296, 0, 258 | 4,296, 0, 472 | 3,980, 14.3%, 1,192 | 4,000, 13.9%, 1,056 | 4,635, 0.23%, 1,044 |
+| 16,000 (a first build) | 2,837, 82%, 5,534 | 3,021, 81%, 6,881 | 3,740, 74%, 8,569 | 4,043, 75%, 2,550 | 2,471, 85%, 6,124 | 3,503, 77%, 8,790 |
+| 5,344; 3,959 | 4,018, 25%, 858 | 4,075, 24%, 1,155 | 4,592, 14%, 2,257 | 3,024, 24%, 907 | 3,104, 22%, 831 | 3,475, 12%, 2,857 |
+| 16,000 | 4,672, 71%, 5,378 | 4,671, 71%, 4,358 | 6,288, 58%, 7,164 | 3,333, 79%, 8,106 | 3,652, 77%, 4,164 | 4,658, 71%, 13,722 |
+
+In the last of those runs, 7,564 results and publications were refused, against 2,068 before. The host then stopped withholding time, and at the rates that had been planned, no build refused more than 0.2%.
+**So these runs rank the designs, but give no capacity.** In the scheduler's model, at 84% of the capacity with spells of 2 s in every 7, the old rules refuse 15% of the starts and these none.
+
+Two changes followed, for the results' wait. While the throttle refuses starts, they also give way in the queue. And from a delay of 0.3 s, they may bring at most 1.4 times what the shard gets done. The last two rows have only the first.
 
 ## What failed, and wrong guesses
 
@@ -45,6 +69,9 @@ NUMBERS
   Going by the room that is left gave 2.4 s.
 - **Pricing them by the share of the core that the host gives** refused a storm that fitted.
 - **A shedder that only follows the accepted rate** used 30% of a shard that refuses in bursts. Its share now also doubles while no refusal comes.
+- **Three remedies for a leader that is behind from the beginning of its term** changed nothing that four seeds of `TestOverloadEndsInACellThatIsSlowToAnswer` could show: counting queued starts of unknown cost as dear,
+  charging a new process more while the throttle acts, and keeping the accounts of the replica's last term. The slow cell's leads change a dozen times in 20 s there, and each new leader takes on about 200 starts before it knows their cost.
+  Its latest timer varies from 1.7 to 6.7 s with the seed, under the old rules and the new. The lead would have to carry the costs with it.
 
 ## What it costs
 
