@@ -45,9 +45,16 @@ func (s *shedding) fade(now time.Duration) {
 	}
 }
 
+// isOwed reports whether the shard refuses all starts because accepted work is behind. It cannot tell how many would fit,
+// so each short gap in those refusals would let in a burst.
+func (s *shedding) isOwed() bool { return s.refusal == CallsWaiting || s.refusal == TimersLate }
+
 // share returns the part of the starts that is passed on. It doubles for each part of the memory in which the shard has refused none.
 func (s *shedding) share(now time.Duration) float64 {
 	share := max(minShedShare, passedPerAccepted*max(0, s.passed-s.refused)/s.offered)
+	if s.isOwed() {
+		return min(1, share)
+	}
 	return min(1, share*math.Exp2(doublingsPerMemory*float64(now-s.refusedAt)/float64(s.memory)))
 }
 
@@ -99,5 +106,8 @@ func (s *Shedder) Refused(shard, process uint64, refusal Refusal, nodes int, now
 	state.refusedAt = now
 	state.refused = min(state.refused+1, state.passed)
 	state.endsAt = now + 2*state.memory
+	if state.isOwed() {
+		state.endsAt = max(state.endsAt, now+shedFor)
+	}
 	s.until.Store(max(s.until.Load(), int64(state.endsAt)))
 }
