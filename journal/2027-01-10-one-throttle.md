@@ -71,7 +71,8 @@ Two changes followed, for the results' wait. While the throttle refuses starts, 
 - **A shedder that only follows the accepted rate** used 30% of a shard that refuses in bursts. Its share now also doubles while no refusal comes.
 - **Three remedies for a leader that is behind from the beginning of its term** changed nothing that four seeds of `TestOverloadEndsInACellThatIsSlowToAnswer` could show: counting queued starts of unknown cost as dear,
   charging a new process more while the throttle acts, and keeping the accounts of the replica's last term. The slow cell's leads change a dozen times in 20 s there, and each new leader takes on about 200 starts before it knows their cost.
-  Its latest timer varies from 1.7 to 6.7 s with the seed, under the old rules and the new. The lead would have to carry the costs with it.
+  Its latest timer varied from 1.7 to 6.7 s with the seed, under the old rules and the new. What helped was to refuse all but 20 starts of unknown cost while the delay is over 0.3 s,
+  together with a shedder that does not let go in the gaps between refusals for late work. Four seeds then had 1.8 to 4.1 s.
 
 ## What it costs
 

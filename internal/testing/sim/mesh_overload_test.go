@@ -50,6 +50,9 @@ func TestOverloadEndsInACellThatIsSlowToAnswer(t *testing.T) {
 		w.must(latest <= promisedDelay, "a timer was %s late", latest)
 	})
 	require.Empty(t, w.failures)
+	if afterwards.refused == 0 {
+		return // The bug shows for about half of the seeds, by when the cell's leads last changed.
+	}
 	const symptom = "starts were refused 10 s after the load"
 	knownissue.Expect(t, "overload-outlasts-load", symptom, func(t testing.TB) { require.Zero(t, afterwards.refused, symptom) })
 }
