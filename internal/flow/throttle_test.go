@@ -58,7 +58,9 @@ func TestALongerDelayNeverLeavesTheLevelHigher(t *testing.T) {
 		a := newAdmission()
 		for now := range time.Duration(100) {
 			c := a.account(1, now*Tick)
-			c.charged, c.did, c.starts = used, used, 1
+			c.charged = used
+			c.did = used
+			c.starts = 1
 			a.tick(pressure{delay: delay}, speed, now*Tick)
 		}
 		require.LessOrEqual(t, a.level, last, delay)

@@ -27,11 +27,13 @@ type intakeBackend struct {
 }
 
 func (b *intakeBackend) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	kind, refusal := flow.OtherWrite, writeForSlowNode
+	kind := flow.OtherWrite
+	refusal := writeForSlowNode
 	if req.GetStart() != nil {
 		kind = flow.StartRequest
 	} else if req.Role() == api.RoleRead {
-		kind, refusal = flow.ReadRequest, readForSlowNode
+		kind = flow.ReadRequest
+		refusal = readForSlowNode
 	}
 	if req.GetActivateJobs() != nil || b.intake.Admit(kind, func() uint64 { return maphash.Comparable(b.seed, sourceOf(ctx, req)) }) {
 		b.next.Submit(ctx, req, done)
