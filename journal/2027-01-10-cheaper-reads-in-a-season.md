@@ -6,7 +6,7 @@ Status: current. It continues [the cost of a season](2027-01-10-cost-of-a-season
 ## The problem
 
 `bench season` keeps its limits at 300 to 400 shipments a second for each core, and the goal is 800. A study of `7db3989f` found no single
-change that doubles it, and estimated that six together give 1.5 times. **The goal is missed.** What follows saves reads, and about a tenth of a leader's time.
+change that doubles it, and estimated that six together give 1.5 times. **The goal is missed.** What follows saves reads, and about a tenth of a leader's time in one run. On three nodes the gain is within the noise.
 
 ## Where the time went
 
@@ -59,6 +59,21 @@ The counts are for one shipment on its leader. The first three columns had 500,0
 The bitmap needs no conversion. It covers the blocks from `Meta.bitmap_from` on, and older instances are looked up as before. A merge of two shards, which is not built,
 would have to begin it anew, since their blocks collide. The main job pays one read and one write of a hot row of 64 bytes for each start.
 
+## On three nodes
+
+`914136b3` and `e6a2405a` ran alternately on a quiet machine, three times each. Each run had two clusters on one disk, with `--wait 12s --residents 30000`, and was ended after its ninth generation, so **its last checks are missing.**
+That is far smaller than a real season, and too short for most of the trim. The figures are of the ninth generation, and no start was refused.
+
+| | before | after |
+|---|---|---|
+| µs a shipment at 1,800 a second | 1,296, 1,204, 1,284 | 1,190, 1,216, 1,236 |
+| p99, ms | 89, 67, 79 | 53, 61, 79 |
+| µs a shipment at 2,400 a second | 1,075, 1,012, 1,083 | 980, 986, 997 |
+| p99, ms | 122, 95, 130 | 79, 78, 143 |
+| µs for the main job, at 8,000 a second for 15 s | 396, 321, 326 | 323, 315, 323 |
+
+The eighth generation at 2,400 took 1,079, 979 and 1,006 µs before, and 977, 980 and 1,008 after. The first run before was slow throughout. So the gain is between nothing and 8%. No season of full size was run.
+
 ## What lost
 
 **Merging 20 checkpoints at once on small nodes,** with the usual base level, is the commit `b198bc99`. The study's patch had the first half of that. These are KB compacted for a shipment, in single runs:
@@ -92,5 +107,5 @@ A write that took over 60 ms spent 45 to 60 of them between its commit and its a
 - **The apply loop shares one thread with all else.** At 1,200 a second on the crowded machine, a node's three loops waited for the disk for 8% of the time together. A quarter of that was for pages of the view, and the rest had twenty causes. Starting an entry's
   reads while it is replicated would hide about a quarter more. We infer that a slow write mostly waits for the core.
 - **Capacity ends with the memory.** In the runs that collapsed at 3,000 a second, a node of 256 MiB went from two collections a second to between five and nine.
-- **A shipment costs about 1,050 µs at 2,400 a second,** which is 84% of the cores, with small stores. The p99 passes 100 ms at about 75%. So 800 a core needs about 900 µs at full size, where compaction alone takes 150 to 190.
+- **A shipment costs about 1,000 µs at 2,400 a second,** which is 80% of the cores, with small stores. The p99 passes 100 ms about there. So 800 a core needs that cost at full size, where the study found about 1,500 at 1,600 a second.
   A journal is still written whole four times and compacted five times as often, and only a store that keeps young instances apart from old ones would change that.
