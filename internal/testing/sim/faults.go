@@ -474,7 +474,7 @@ func (n *node) watchRecovery() {
 		if p := n.process; n.mayBeNoWitness() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoiled }) && n.ready() && p == n.process {
 			n.rebooted = false
 			// A fence stays for as long as the peer that it is against is absent.
-			n.stoppedWithFences = slices.Clone(n.fences)
+			n.stoppedWithFences = slices.DeleteFunc(n.stoppedWithFences, func(group uint64) bool { return !slices.Contains(n.fences, group) })
 		}
 	}
 }
