@@ -22,11 +22,21 @@ because panics are met in the order of execution, and an order takes no key.
 
 The leader logs the order only once **all** replicas have halted at that entry. The operator's rule, all that are in reach, would lose writes here:
 during an upgrade, a mended replica may have passed the entry, answered clients and died.
+Each must also be sure that it never applied the entry itself; see [the loss that showed this](bugs/2027-01-10-quarantine-rewrites-answers.md).
 
 ## Results
 
 In the simulation, a panic was planted in a start, a job's result, a message, a signal, a message start, a child and a thousand timers. In each, reads of other instances waited under 5 s,
 every instance got one incident, and all completed once that was resolved without the bug. Resolving them too early did no harm.
+
+On real processes, three one-core nodes with three shards carried 1,000 shipments a second, at about 70% of a core each, on a busy machine. This is one run.
+
+| Planted | The shard took no write for |
+|---|---|
+| One instance, three times | 1.6, 2.6 and 2.9 s |
+| A thousand timers in one instant, which took one to three orders on each shard | 3.2, 4.1 and 10.6 s |
+
+Each of those instances got one incident, and none of the 148,809 shipments went wrong.
 
 A wrong guess: the first run with timers stood for 31 s. The leader's dry run of a timer met the panic first, and only in a test does that stop a replica.
 
@@ -34,7 +44,8 @@ A wrong guess: the first run with timers stood for 31 s. The leader's dry run of
 
 - A panic while an instance is loaded, a condition is judged, or an input is recorded. A request is then refused, but a timer, an envelope or a batch operation still halts the shard.
 - Requests are refused one at a time, so a thousand such requests cost a thousand halts.
-- Each order costs two replays of the log since the last checkpoint. The simulation's are short, but a busy shard's can hold 40 s of work. That has not been measured.
+- Each order costs two replays of the log since the last checkpoint. A shard that is busier than the one above stands for longer.
+- A node that is restarted during the halt cannot vouch for itself, so the shard then needs a mended build or an operator.
 - A view that panics twice is paused, and does not merely leave the instance out.
 - The incident's journal differs from a run without the bug, so `millrace replay` will report it.
 

@@ -60,6 +60,8 @@ type panicReport struct {
 	entry          uint64
 	cause, suspect string
 	override       []byte
+	// mayHavePassed says that this replica may have applied the entry earlier, by another build or with other caches.
+	mayHavePassed bool
 }
 
 type applyState int
@@ -82,10 +84,14 @@ type breaker struct {
 	// recent counts the panics since the replica was last forgiven, and total all of them.
 	recent int
 	total  uint64
+
+	// inherited is the last entry that the node may have applied before this process began.
+	inherited uint64
 }
 
 // trip records a panic, and chooses the next state.
 func (b *breaker) trip(report panicReport, now time.Duration, mayHalt bool) {
+	report.mayHavePassed = report.mayHavePassed || report.entry <= b.inherited
 	sameEntry := report.entry != 0 && report.entry == b.last.entry
 	if now-b.lastAt > forgiveAfter {
 		b.recent = 0
@@ -116,16 +122,30 @@ func (b *breaker) retry(now time.Duration) {
 
 func (b *breaker) stopped() bool { return b.state != applying }
 
-func (b *breaker) whyNotReady() string {
-	if b.state == halted {
-		return fmt.Sprintf("has halted, because log entry %d makes it panic: %s. %s", b.last.entry, b.last.cause, b.last.suspect)
+// neverPassed returns the entry at which the replica has halted, if it is sure never to have applied that, and otherwise zero.
+func (b *breaker) neverPassed() uint64 {
+	if b.state != halted || b.last.mayHavePassed {
+		return 0
 	}
-	return fmt.Sprintf("has stopped for a moment after repeated panics: %s. %s", b.last.cause, b.last.suspect)
+	return b.last.entry
+}
+
+func (b *breaker) whyNotReady() string {
+	if b.state != halted {
+		return fmt.Sprintf("has stopped for a moment after repeated panics: %s. %s", b.last.cause, b.last.suspect)
+	}
+	why := fmt.Sprintf("has halted, because log entry %d makes it panic: %s. %s", b.last.entry, b.last.cause, b.last.suspect)
+	if b.last.mayHavePassed {
+		why += ". But that entry may have been applied before, so the shard does not go on by itself. " +
+			"If the build has changed, go back to the earlier one, since setting aside may undo what clients were told"
+	}
+	return why
 }
 
 // panicked runs on the apply loop, while the panic is being recovered.
 func (a *applier) panicked(cause any) {
 	report := panicReport{entry: a.applyingIndex, cause: fmt.Sprintf("%.*s", maxCause, fmt.Sprint(cause))}
+	report.mayHavePassed = report.entry <= a.ranBefore
 	if m, ok := a.machine.(Suspecter); ok {
 		report.suspect, report.override = m.Suspect()
 	}
@@ -204,7 +224,8 @@ func (l *gatedLoop) release() {
 //  1. Halted replicas still elect a leader and commit entries. The leader appends the override to
 //     the log, naming the entry at which it has halted. It does so only if every replica that it
 //     can reach has halted too, because one that has got further may have answered clients.
-//     An operator can vouch for the others. The machine's own override needs all replicas to have halted at that entry.
+//     An operator can vouch for the others. The machine's own override needs all replicas to have halted at that entry,
+//     and to be sure that they never applied it. One that had it in its log when its process began is not: a sound build may have run it.
 //  2. Each replica looks for overrides among the committed entries, even while it is halted. One
 //     that finds a new one is reopened, and runs the command before the entry that it names.
 //  3. That leaves a marker row, so a checkpoint or a snapshot between the two entries carries it.
@@ -278,10 +299,12 @@ func (r *Replica) searchForOverride(e *raftpb.Entry) {
 // tickOverride has a leader log the override that its machine has named.
 func (rn *raftNode) tickOverride() {
 	b := &rn.replica.breaker
-	if b.state != halted || b.last.override == nil {
+	if b.neverPassed() == 0 || b.last.override == nil {
 		return
 	}
-	mayHavePassed := func(node uint64) bool { return !rn.peerTraits[node].hasHaltedAt(b.last.entry) }
+	mayHavePassed := func(node uint64) bool {
+		return !rn.peerTraits[node].hasHaltedAt(b.last.entry) || rn.host.Runtime.Now()-rn.peerHeardAt[node] >= inTouchFor
+	}
 	if !slices.ContainsFunc(rn.replica.others(), mayHavePassed) {
 		rn.serveOverride(b.last.override, func(*wire.Reply) {})
 	}

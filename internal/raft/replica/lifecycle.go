@@ -129,6 +129,7 @@ func (r *Replica) open(prepareFiles func() error) {
 	r.guard.reset()
 	r.applyLoop.Post(func() {
 		previous.close()
+		next.ranBefore = max(previous.ranBefore, previous.lastRun.Load())
 		next.open(prepareFiles)
 	})
 }

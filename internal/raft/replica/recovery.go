@@ -107,6 +107,7 @@ func (r *Replica) saveRecovery() {
 	}
 	r.log.SetVerified(m.Proven())
 	floor, known := m.KnownFloor()
+	r.breaker.inherited = max(r.breaker.inherited, floor.Index) // A disk that was emptied or rolled back has held that much.
 	r.log.SetFloor(wal.Floor{Index: floor.Index, Term: floor.Term, Known: known})
 	r.log.SetAbstaining(!m.MayRun())
 	if term := m.TakeTerm(); term != 0 {

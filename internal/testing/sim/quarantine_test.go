@@ -209,6 +209,37 @@ func TestAQuarantineWaitsForAReplicaThatIsDown(t *testing.T) {
 	})
 }
 
+// A sound build has applied the entry and answered clients beyond it, and only then the nodes get a build with a bug.
+func TestNoQuarantineRewritesWhatHasBeenAnswered(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(*firstSeed, 3), func(w *world) {
+		id, mend := w.deployBug(t, fatalTask+"pay: serviceTask; job pay\nstart -> fatal -> pay -> end")
+		changeBuild := func(change func()) {
+			var restarts []func()
+			for _, n := range w.nodes {
+				restarts = append(restarts, w.stop(record.Kill, n))
+			}
+			change()
+			for _, restart := range restarts {
+				restart()
+			}
+		}
+		mend()
+		key := w.startWith(id, "{}")
+		w.mustDo(completionOf(w.activate("pay", 1)[0]))
+		shard := w.shardOf(record.Key(key)).id
+
+		changeBuild(func() { plantedBugs.Store(id, true) })
+		w.sleep(time.Minute)
+		whyNotReady := w.awaitHalt(time.Second, shard, w.nodes)
+		w.must(strings.Contains(whyNotReady, "may have been applied before"), "%q does not warn of a loss", whyNotReady)
+
+		changeBuild(mend)
+		w.awaitReady()
+		w.must(w.describe(key).Summary.State == api.State_COMPLETED, "the completion of the job has been lost")
+	})
+}
+
 func TestARequestThatPanicsOutsideAnyStepIsNotRun(t *testing.T) {
 	t.Parallel()
 	runScript(t, reliablePlan(*firstSeed, 3), func(w *world) {
