@@ -78,7 +78,7 @@ func TestAStrainedNodeRefusesOnlyItsHeavySources(t *testing.T) {
 	}
 }
 
-func TestNoStartPassesWhileAWriteIsTurnedAway(t *testing.T) {
+func TestAllStartsCountAsOneSourceWhileAWriteIsTurnedAway(t *testing.T) {
 	l := newSlowLoop()
 	for range 2 {
 		l.round(2 * lateForAll)
@@ -90,8 +90,12 @@ func TestNoStartPassesWhileAWriteIsTurnedAway(t *testing.T) {
 	for l.Admit(OtherWrite, from(3)) {
 	}
 	for process := range uint64(60) {
-		require.False(t, l.Admit(StartRequest, from(10+process)))
+		require.Equal(t, process < passedWhileLate, l.Admit(StartRequest, from(10+process)), process)
 	}
+	l.now += Tick
+	require.True(t, l.Admit(StartRequest, from(2)), "a flood of writes stops no light process")
 	l.now += shedFor
-	require.True(t, l.Admit(StartRequest, from(2)))
+	for process := range uint64(60) {
+		require.True(t, l.Admit(StartRequest, from(10+process)))
+	}
 }

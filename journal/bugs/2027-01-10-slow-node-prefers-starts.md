@@ -7,8 +7,11 @@
 
 **Cause.** A strained node's intake gave each source ten requests a tick. Each process's starts are a source, but all of a caller's messages are one.
 
-**Fix.** For a second after the intake has turned away any other write, it passes no start. Reads that it turns away do not count, or a flood of them would stop all starts.
+**Fix.** For a second after the intake has turned away any other write, all starts together count as one source. Reads that it turns away do not count, or a flood of them would hold back all starts.
 
-**Cost.** A node whose loop keeps work waiting for over 300 ms refuses the starts of light processes too, while it turns writes away. Its answer says that another node may have room.
+At first no start passed in that second. An independent check showed that one caller's flood of messages then stopped a light process, against P10:
+28 of its 75 starts were turned away, and none before the change.
 
-**Test.** `TestNoStartPassesWhileAWriteIsTurnedAway` in `internal/flow`.
+**Cost.** A node whose loop keeps work waiting for over 300 ms takes 100 starts a second in all while it turns writes away, so light processes are refused too if heavy ones are starting there. Its answer says that another node may have room.
+
+**Test.** `TestAllStartsCountAsOneSourceWhileAWriteIsTurnedAway` in `internal/flow`.
