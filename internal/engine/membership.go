@@ -79,7 +79,7 @@ func (s *membership) correctListing() {
 }
 
 // watch gives up on a neighbour that has been silent for too long, whatever either node holds or leads. A silence counts only
-// while the catalog answers, so a node that is cut off itself gives nobody up.
+// while the catalog answers and this node's own links look sound, so one that is cut off itself gives nobody up.
 func (s *membership) watch() {
 	s.correctListing()
 	before := s.silences
@@ -87,11 +87,12 @@ func (s *membership) watch() {
 	s.silences = map[uint64]int{}
 	answers := s.catalogAnswers
 	s.catalogAnswers = 0
+	isCutOff := s.seemsCutOff(m)
 	for _, node := range s.neighbours() {
 		if s.givenUp[node] > 0 && !m.Member(node).Gone && !s.mesh.Dead(node) {
 			delete(s.givenUp, node)
 		}
-		if m.Member(node).Gone || s.replaceAfter == 0 && !isEmptied(m, node) || !s.mesh.Dead(node) {
+		if m.Member(node).Gone || (s.replaceAfter == 0 || isCutOff) && !isEmptied(m, node) || !s.mesh.Dead(node) {
 			continue
 		}
 		s.silences[node] = before[node] + answers
@@ -102,6 +103,14 @@ func (s *membership) watch() {
 	if len(s.silences) > 0 {
 		s.pingCatalog()
 	}
+}
+
+// seemsCutOff reports whether this node hears less than half of its neighbours, and no quorum follows it. One link
+// is enough to reach the catalog, so that alone does not show that the fault is the others'.
+func (s *membership) seemsCutOff(m *catalog.Map) bool {
+	watched := slices.DeleteFunc(s.neighbours(), func(node uint64) bool { return m.Member(node).Gone })
+	heard := slices.DeleteFunc(slices.Clone(watched), s.mesh.Dead)
+	return 2*len(heard) < len(watched) && !slices.ContainsFunc(s.hosts.Status(), func(r replica.Status) bool { return r.Leading })
 }
 
 func (s *membership) pingCatalog() {

@@ -69,3 +69,21 @@ func TestANewArbiterReplacesADeadOne(t *testing.T) {
 		})
 	})
 }
+
+// The node still reaches the catalog, through the one link that it has left.
+func TestANodeThatHearsOnlyOneOtherGivesNobodyUp(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "one-link", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 9)
+		p.replaceAfter = 20 * time.Second
+		runScript(t, p, func(w *world) {
+			groups := w.groups()
+			cell := groups[len(groups)-1].nodes
+			lonely := without(cell, func(n *node) bool { return slices.Contains(groups[0].nodes, n) })[0]
+			rest := w.others(lonely, without(groups[0].nodes, func(n *node) bool { return slices.Contains(cell, n) })[0])
+			w.sever([]*node{lonely}, rest)
+			wronged := w.eventually(3*p.replaceAfter, func() bool { return slices.ContainsFunc(rest, w.isGivenUp) })
+			w.must(!wronged, "a node with sound links was given up")
+		})
+	})
+}
