@@ -22,3 +22,8 @@ This was seed 31 of `TestSeedsWithArbiters`. A replica and the arbiter of one sh
 Rule 4 of [pairs by default](../2027-01-10-pairs-by-default.md) is meant to end that.
 
 **Test.** `TestTwoReplicasThatRestartGoOnBesideALostOneAndALostArbiter` is expected to fail. It also shows that `millrace recover` loses nothing.
+
+## With a move: the simulated operator again
+
+Seed 54 of `TestSeedsWithMoves` failed `failover-ridden-out` at `32bfbf7a`. Two replicas of a shard were wiped while it was about to split, so it rightly waited for a disk.
+The operator waited a minute for the empty successor to catch up before it put that disk back, and the checker's excuse for a bad disk had ended by then. It now takes a successor to be stranded with its parent.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	stored "github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/tools/verify/record"
 )
 
@@ -122,7 +123,13 @@ func (n *node) hasLostNothing() bool {
 
 // isStranded reports whether some replica of a group says that it needs an operator, or that it has only the end of the
 // log, whose rest is on the disk that was taken away. A replica that was catching up with it does not say so itself.
+// A successor that is yet to begin is stranded with its parent.
 func (w *world) isStranded(group uint64) bool {
+	for _, move := range w.catalog().Moves {
+		if slices.ContainsFunc(move.To, func(p *stored.Placement) bool { return p.Id == group }) && w.isStranded(move.From) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(w.nodes, func(n *node) bool {
 		health, _ := n.health()
 		return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool {
