@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -46,19 +47,22 @@ type DeployedVersion struct {
 // Inventory returns one that reflects all deployments and deletions that were acknowledged before the call. If that is
 // the same as known, which may be empty, it takes one short request.
 //
-// While the catalog is down, it reflects those that did not name the answering node as unreached, and is never older than known.
+// While the catalog is down, it reflects those that did not name every answering node as unreached, and is never older than known.
 func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, error) {
 	var read Inventory
 	op := &api.Search{Kind: api.Search_DEFINITIONS, Inventory: true, Limit: 1}
 	for req := (&api.Request{Op: &api.Request_Search{Search: op}}); ; op.Limit = largestPage {
 		resp, err := c.call(ctx, req, 0)
+		if isFromCache(resp) {
+			resp = c.freshest(ctx, req, resp)
+		}
 		page := resp.GetFound()
 		switch {
 		case err != nil:
 			return Inventory{}, err
 		case page.GetDigest() == 0:
 			return Inventory{}, newError(req, api.Failure(api.Code_UNAVAILABLE, "the node runs an earlier release, which has no inventory: finish the upgrade"), false, nil)
-		case page.Digest == known.Digest, len(page.GetCoverage().GetMissingShards()) > 0 && resp.CatalogVersion < known.catalogVersion:
+		case page.Digest == known.Digest, isFromCache(resp) && resp.CatalogVersion < known.catalogVersion:
 			return known, nil
 		case op.From == nil:
 			w := page.DedupWindows
@@ -77,6 +81,39 @@ func (c *Client) Inventory(ctx context.Context, known Inventory) (Inventory, err
 			return read, nil
 		}
 	}
+}
+
+// isFromCache reports whether a page of the inventory is that of a node which finds the catalog down.
+func isFromCache(resp *api.Response) bool {
+	return len(resp.GetFound().GetCoverage().GetMissingShards()) > 0
+}
+
+// freshestWithin is how long freshest waits for the nodes.
+const freshestWithin = time.Second
+
+// freshest puts a request that one node has answered from its cache to all, since that node may only be cut off.
+// It returns an answer from the catalog, or else that of the newest cache.
+func (c *Client) freshest(ctx context.Context, req *api.Request, cached *api.Response) *api.Response {
+	body, err := encodeRequest(req, false)
+	if err != nil || len(c.lines) == 1 {
+		return cached
+	}
+	ctx, cancel := context.WithTimeout(ctx, freshestWithin)
+	defer cancel()
+	answers := make(chan *api.Response, len(c.lines))
+	for at := range c.lines {
+		go func() { answers <- c.attempt(ctx, at, exchange.Call{Body: body, Timeout: c.attemptTimeout}) }()
+	}
+	for range c.lines {
+		switch resp := <-answers; {
+		case resp.Code != api.Code_OK:
+		case !isFromCache(resp):
+			return resp
+		case resp.CatalogVersion > cached.CatalogVersion:
+			cached = resp
+		}
+	}
+	return cached
 }
 
 // DefinitionsInUse returns the definitions that have active instances. It asks every shard, and whole is false if
