@@ -60,7 +60,7 @@ Two changes followed, for the results' wait. While the throttle refuses starts, 
 At 1,200 the refusals fell from 0.97 to 0.08%, and at 1,450 from 8.1 to 4.3%. That pair also has the other changes since `4aaf1baa`.
 
 Two further changes were tried on three one-core nodes of a crowded machine, at 14,000 a second. The first has the target fall to 0.1 s within a second of refusals. The second applies the limit of 1.4 also once a delay of 0.1 s has lasted.
-The table has the results' p99 in ms, for single runs.
+They are `5f8011d3` and `bf1864a8`, and are not in the product, since these runs show no clear gain. The table has the results' p99 in ms, for single runs.
 
 | | The old rules | Without those changes | With the first | With both |
 |---|---|---|---|---|
