@@ -130,3 +130,35 @@ func TestAFollowerAppliesNothingMoreWhileTooManyRowsAwaitItsDisk(t *testing.T) {
 		require.EqualValues(t, 1, follower.backlog.handed)
 	}
 }
+
+func TestACheckpointThatWouldMostlyRepeatTheLastWaitsForASecondInterval(t *testing.T) {
+	const interval = 10 * time.Second
+	// waitAfter returns how long the checkpoint after one of so many young rows is in coming.
+	waitAfter := func(young uint64, nearlyFull bool) time.Duration {
+		r := newCheckpointRig(t)
+		r.host.checkpointBytes.Store(1 << 30)
+		r.checkpointer.interval = interval
+		key := func(row uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, row) }
+		for row := range 4 * young {
+			r.store.Put(key(row+young), make([]byte, 1000))
+			r.store.Put(key(row), make([]byte, 1000))
+		}
+		r.applied.Index++
+		r.checkpointer.begin()
+		r.writer.Advance(0)
+		r.applying.Advance(time.Second)
+		r.store.Delete(key(0))
+		r.applied.Index++
+		if nearlyFull {
+			r.host.disk.room.Store(0)
+		}
+		for !r.checkpointer.writing {
+			r.applying.Advance(time.Second)
+			r.checkpointer.beginIfDue()
+		}
+		return r.applying.Now()
+	}
+	require.Equal(t, interval, waitAfter(100, false))
+	require.Equal(t, 2*interval, waitAfter(2000, false))
+	require.Equal(t, intervalWhenNearlyFull, waitAfter(2000, true))
+}

@@ -21,9 +21,12 @@ import (
 //  3. Store.Retain copies those that have not been written since into the active layer.
 type retainedRows struct {
 	rows []entry
-	// room is how many more bytes may be retained.
-	room int
+	// bytes is their size in memory, which may not exceed room.
+	bytes, room int
 }
+
+// RetainedBytes returns the size of the rows that a checkpoint has kept in memory, once it has been written.
+func (c *Checkpoint) RetainedBytes() int { return c.retainedRows.bytes }
 
 // retainedSpan has the pieces of the write set, and the position. Each checkpoint replaces all of it.
 var retainedSpan = pebble.KeyRange{Start: []byte{lastTable, 0xFF}, End: []byte{lastTable + 1, 0}}
@@ -41,10 +44,10 @@ func (k *retainedRows) sort(t *table, pace func()) []entry {
 		if c.value() == nil {
 			return c[flagsAt]&unwritten == 0
 		}
-		if t.layer.now-c.born() >= youth || c.size() > k.room {
+		if t.layer.now-c.born() >= youth || k.bytes+c.size() > k.room {
 			return true
 		}
-		k.room -= c.size()
+		k.bytes += c.size()
 		k.rows = append(k.rows, entry{row: id})
 		return false
 	}, pace)
