@@ -18,7 +18,7 @@ const (
 	// takes at most amplePercent of its limit, beyond which Go would give back what has just been touched.
 	ampleFor                  = 10 * time.Second
 	ampleFactor, amplePercent = 4, 85
-	// holdGoalFor is how long a goal outlasts the need for it. It covers two checkpoints of each store.
+	// holdGoalFor is how long a goal outlasts the need for it. It is about the longest time between two checkpoints of a store.
 	holdGoalFor = 30 * time.Second
 	// Stacks and gaps between objects make the heap reach one part in fragmentationDivisor beyond its goal.
 	fragmentationDivisor = 12
