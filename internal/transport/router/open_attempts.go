@@ -23,8 +23,12 @@ const replacedWithin = 10 * tick
 
 // attemptsIn yields those of some attempts that are still open.
 func (r *Router) attemptsIn(ids []uint64) iter.Seq[*Request] {
+	const fetchAhead = 4
 	return func(yield func(*Request) bool) {
-		for _, id := range ids {
+		for i, id := range ids {
+			if i+fetchAhead < len(ids) {
+				r.Expect(ids[i+fetchAhead])
+			}
 			if req := r.openAttempt(id); req != nil && !yield(req) {
 				return
 			}
