@@ -24,7 +24,7 @@ type gathering struct {
 
 // invitesGathering is for a checkpoint's own goroutine to call.
 func (d *disk) invitesGathering(rows *layer) bool {
-	if rows.bytes() <= smallCheckpointBytes || rows.hasManyTombstones() {
+	if rows.bytes() <= d.smallCheckpointBytes || rows.hasManyTombstones() {
 		return false
 	}
 	return d.space.Measure().Free >= roomToGather

@@ -34,7 +34,7 @@ const (
 	stepsPerPace, rowsPerPace = 1 << 11, 1 << 8
 	writeBytes                = 192 << 10
 
-	// A checkpoint of up to smallCheckpointBytes is no sign of a busy store.
+	// A checkpoint of up to smallCheckpointBytes is no sign of a busy store, on a node with the usual memory or more.
 	smallCheckpointBytes = 16 << 20
 	// Compaction is behind once level 0 has grown by more than it does during a paced merge.
 	easySublevels, fullSublevels = gatheredSublevels + 14, MaxSublevels - 4
