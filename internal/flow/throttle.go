@@ -15,7 +15,7 @@ import "time"
 type throttle struct {
 	// allowed is zero while nothing is held back.
 	allowed float64
-	// strain is for how long the delay has been above steadyDelay, less the time for which it has been below.
+	// strain is for how long the delay has been long, less the time for which it has been below.
 	strain time.Duration
 }
 
@@ -35,7 +35,9 @@ func (t *throttle) target() time.Duration {
 // tick is given the least that is to be allowed, and whether any start has lately been refused.
 func (t *throttle) tick(delay time.Duration, done throughput, least float64, refuses bool) {
 	switch {
-	case delay > steadyDelay:
+	case delay > steadyDelay && refuses:
+		t.strain = min(toleratedFor, t.strain+overloadHaste*Tick)
+	case delay > 2*steadyDelay:
 		t.strain = min(toleratedFor, t.strain+Tick)
 	case !refuses:
 		t.strain = max(0, t.strain-Tick)
