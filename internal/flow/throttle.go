@@ -17,6 +17,8 @@ type throttle struct {
 	allowed float64
 	// strain is for how long the delay has been long, less the time for which it has been below.
 	strain time.Duration
+	// delayedFor is for how long it has been above steadyDelay without a break.
+	delayedFor time.Duration
 }
 
 // throughput is the work that a shard has lately done in a tick.
@@ -42,6 +44,10 @@ func (t *throttle) tick(delay time.Duration, done throughput, least float64, ref
 	case !refuses:
 		t.strain = max(0, t.strain-Tick)
 	}
+	t.delayedFor += Tick
+	if delay <= steadyDelay {
+		t.delayedFor = 0
+	}
 	target := t.target()
 	fits := max(least, done.ofStarters-done.all*float64(delay-target)/float64(drainTime))
 	switch {
@@ -52,7 +58,7 @@ func (t *throttle) tick(delay time.Duration, done throughput, least float64, ref
 	default:
 		t.allowed = 0
 	}
-	if most := max(least, toleratedExcess*done.all); delay > excessAfter && (t.allowed == 0 || t.allowed > most) {
+	if most := max(least, toleratedExcess*done.all); max(delay, t.delayedFor) > excessAfter && (t.allowed == 0 || t.allowed > most) {
 		t.allowed = most
 	}
 }
