@@ -56,6 +56,22 @@ In the last of those runs, 7,564 results and publications were refused, against 
 
 Two changes followed, for the results' wait. While the throttle refuses starts, they also give way in the queue. And from a delay of 0.3 s, they may bring at most 1.4 times what the shard gets done. The last two rows have only the first.
 
+**Those two did not bring the results' wait back to what it was.** On 48 machines at 2,100 a core, in one pair, goodput rose from 1,412 to 1,512, and the p99 from 1,044 to 3,893 ms.
+At 1,200 the refusals fell from 0.97 to 0.08%, and at 1,450 from 8.1 to 4.3%. That pair also has the other changes since `4aaf1baa`.
+
+Two further changes were tried on three one-core nodes of a crowded machine, at 14,000 a second. The first has the target fall to 0.1 s within a second of refusals. The second applies the limit of 1.4 also once a delay of 0.1 s has lasted.
+The table has the results' p99 in ms, for single runs.
+
+| | The old rules | Without those changes | With the first | With both |
+|---|---|---|---|---|
+| Plain | 862 and 898 | 1,443 and 1,721 | 1,575 | |
+| The nodes have a third of their cores | 1,772 | | 2,877 | |
+| They have half, and the generator a third | 2,263 | | 9,601, and 2,044 results refused | 4,526 |
+
+**Two more plain runs collapsed,** one without those changes and one with the first. Timers were seen 9 and 30 s late, and thousands of results were refused or timed out. Compilers competed for the cores in one, and the host withheld
+much time in the other. But no run of the old rules collapsed, the controls in the table did not reproduce it, and the logs were not kept. So the cause is unknown, and may be this design.
+We suspect that jobs which wait for slow workers are a backlog that the delay does not show.
+
 ## What failed, and wrong guesses
 
 - **We took the meter for a measure of time.** A whole shipment is 2,800 units, which is nominally 28 µs. A full one-core node applies about 15 million units a second, and not 100 million, and its cores spend over 200 µs on that shipment.
