@@ -1,0 +1,34 @@
+# The second landing of cluster version 5
+
+2027-01-10. It was for speed. The [README](../../README.md#known-issues) lists every open bug.
+
+## What is broken or missed
+
+- No goal for speed is shown to hold. [The table below](#what-stands-in-the-way) says why.
+- The new admission makes requests wait longer in an overload: results had 2.5 to 3.7 times the p99 on separate machines, and refusals come after 807 ms instead of 32.
+  Two overloads on contended cores [collapsed for an unknown reason](../2027-01-10-one-throttle.md), and their logs were not kept. It also limits how fast a population may grow.
+- Large nodes are a quarter cheaper, but their median latency has doubled.
+- Folders of `4aaf1baa`, which was never released, come over only by backup, because the rules' revision has risen. Those of `7db3989f` open as before.
+- [Two times](../2027-01-10-two-times.md) and [pairs by default](../2027-01-10-pairs-by-default.md) are being built on the branches `time` and `pairs`, and are not in the product.
+- [The quarantine](../2027-01-10-quarantine.md) needs all replicas to be up, and covers only the entering and leaving of elements. A thousand instances stood their shard for up to 10.6 s.
+  The generator of fatal inputs is not begun.
+- One promise is weaker: without the catalog, [a connector may keep an earlier version](2027-01-10-check-of-halts-and-partitions.md). The guarantees also gained an exception for a call that overlaps a deletion, which stays listed as a bug.
+- hashed-element-keys-collide, backup-damage-unnoticed, erasure-leaves-more-than-listed, survivor-tail-reuses-keys, drill-promotion-stops-primary and the `old-` bugs got no new attempt.
+- Three tests are weaker, as [their review](2027-01-10-check-of-speed-changes.md) says. `TestOverloadEndsInACellThatIsSlowToAnswer` passes whether or not its known issue shows, and its bound of 5 s depends on the seed.
+- The fixes that the checks made themselves, the pace of copies, and the last two changes to the simulated operator have had no independent check.
+- The profile that guides the compiler was not renewed, and nothing ran on 400 machines.
+
+## What stands in the way
+
+| Goal | Reached | What stands in the way |
+|---|---|---|
+| 300 µs on three eight-core nodes | 341 to 347, from 467 to 489 | The profile is flat, and longer rounds cost latency; see [the rounds](../2027-01-10-rounds-of-large-nodes.md) and [the timing](2027-01-10-second-landing-timed.md). |
+| A score of 2,000 on twelve eight-core machines | No | At 1,300 a core they are 36% idle with a p99 over 100 ms. Calls wait for the batch interval, which is also what makes them cheap. |
+| A season of 800 a core | No. The cost fell by at most 8%. | Look-ups fell from 28 to 17 for each shipment, but [writes then wait for the core](../2027-01-10-cheaper-reads-in-a-season.md). Four of the six proposed changes were not built, and no season ran at full size. |
+| Flat capacity and scores, and a hold of ten minutes | See [the runs on separate machines](SCALE) | Hosts withhold up to 60% of a machine in spells. [Leads now leave a cell](../2027-01-10-leads-that-flow.md), but followers' work cannot. |
+
+## What it mends
+
+Nineteen wrong answers and holes in roles, partitions in a cluster that relays, dead nodes that were never given up, and two waits for other shards. A panic in a step now costs one instance.
+Three independent checks found six bugs that these changes had caused, two of them losses, and mended each.
+The three seeds that were expected to fail are now scripts, or were mistakes of the simulated operator.
