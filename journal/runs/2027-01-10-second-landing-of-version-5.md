@@ -4,7 +4,7 @@
 
 ## What is broken or missed
 
-- No goal for speed is shown to hold. [The table below](#what-stands-in-the-way) says why.
+- No goal for speed is met. [The table below](#what-stands-in-the-way) says why.
 - The new admission makes requests wait longer in an overload: results had 2.5 to 3.7 times the p99 on separate machines, and refusals come after 807 ms instead of 32.
   Two overloads on contended cores [collapsed for an unknown reason](../2027-01-10-one-throttle.md), and their logs were not kept. It also limits how fast a population may grow.
 - Large nodes are a quarter cheaper, but their median latency has doubled.
@@ -23,12 +23,14 @@
 | Goal | Reached | What stands in the way |
 |---|---|---|
 | 300 µs on three eight-core nodes | 341 to 347, from 467 to 489 | The profile is flat, and longer rounds cost latency; see [the rounds](../2027-01-10-rounds-of-large-nodes.md) and [the timing](2027-01-10-second-landing-timed.md). |
-| A score of 2,000 on twelve eight-core machines | No | At 1,300 a core they are 36% idle with a p99 over 100 ms. Calls wait for the batch interval, which is also what makes them cheap. |
+| A score of 2,000 on twelve eight-core machines | No | At 1,000 a core they are 38% idle with a p99 over 100 ms. Calls wait for the batch interval, which is also what makes them cheap. From 1,300 on, both builds stall for a reason that was not traced. |
 | A season of 800 a core | No. The cost fell by at most 8%. | Look-ups fell from 28 to 17 for each shipment, but [writes then wait for the core](../2027-01-10-cheaper-reads-in-a-season.md). Four of the six proposed changes were not built, and no season ran at full size. |
-| Flat capacity and scores, and a hold of ten minutes | See [the runs on separate machines](SCALE) | Hosts withhold up to 60% of a machine in spells. [Leads now leave a cell](../2027-01-10-leads-that-flow.md), but followers' work cannot. |
+| A capacity on 48 machines of 85% of their goodput | At most 76%, from 68% | In most seconds some machine loses a quarter of its time. [Leads now leave a cell](../2027-01-10-leads-that-flow.md), but followers' work cannot. |
+| A capacity and a score on 48 and 400 near those of twelve | At most 83% on 48, and no score | Calls make 32 hops instead of 13, so the goodput itself is only 83%; see [the runs](2027-01-10-version-5-on-separate-machines.md). |
+| A score of 3,300 for ten minutes on one core | 1,800 | A shipment costs 357 µs on those machines, so a full core could do 2,800. |
 
 ## What it mends
 
-Nineteen wrong answers and holes in roles, partitions in a cluster that relays, dead nodes that were never given up, and two waits for other shards. A panic in a step now costs one instance.
+Eleven wrong answers, four holes in roles, partitions in a cluster that relays, dead nodes that were never given up, and two waits for other shards. A panic in a step now costs one instance.
 Three independent checks found six bugs that these changes had caused, two of them losses, and mended each.
 The three seeds that were expected to fail are now scripts, or were mistakes of the simulated operator.
