@@ -9,7 +9,8 @@
   Two overloads on contended cores [collapsed for an unknown reason](../2027-01-10-one-throttle.md), and their logs were not kept. It also limits how fast a population may grow.
 - Large nodes are a quarter cheaper, but their median latency has doubled.
 - Folders of `4aaf1baa`, which was never released, come over only by backup, because the rules' revision has risen. Those of `7db3989f` open as before.
-- [Two times](../2027-01-10-two-times.md) and [pairs by default](../2027-01-10-pairs-by-default.md) are being built on the branches `time` and `pairs`, and are not in the product.
+- [Two times](../2027-01-10-two-times.md) and [pairs by default](../2027-01-10-pairs-by-default.md) are built on the branches `time` (`e0e496c5c`) and `pairs` (`eec470fd4`), and are neither checked independently nor in the product.
+  Each has a record of its state in `journal/runs`. With the first, a blackout beside a dead machine still refuses starts until the catalog returns. With the second, one partition can stop a shard that serves today.
 - [The quarantine](../2027-01-10-quarantine.md) needs all replicas to be up, and covers only the entering and leaving of elements. A thousand instances stood their shard for up to 10.6 s.
   The generator of fatal inputs is not begun.
 - One promise is weaker: without the catalog, [a connector may keep an earlier version](2027-01-10-check-of-halts-and-partitions.md). The guarantees also gained an exception for a call that overlaps a deletion, which stays listed as a bug.

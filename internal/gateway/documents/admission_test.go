@@ -270,7 +270,7 @@ func (b busyStore) List(ctx context.Context, prefix string) ([]string, error) {
 
 func TestAListingThatMissesSentinelsEndsNoAdmission(t *testing.T) {
 	_, _, nodes := threeNodes(t)
-	nodes[0].Store = busyStore{nodes[0].Store, new(atomic.Bool)}
+	swapStore(nodes[0], busyStore{storeOf(nodes[0]), new(atomic.Bool)})
 	nodes[0].review(t.Context())
 	require.NotNil(t, nodes[0].admission.Load())
 }
@@ -305,13 +305,13 @@ func TestANodeIsAdmittedAgainAfterItsSentinelHasMissedAnUnmountedStore(t *testin
 			nodes[0] = c.restart(t, dir, nodes[0])[0]
 		}
 		away := filepath.Join(t.TempDir(), "away")
-		store := nodes[0].Store
-		nodes[0].Store = watchedStore{store, sync.OnceFunc(func() {
+		store := storeOf(nodes[0])
+		swapStore(nodes[0], watchedStore{store, sync.OnceFunc(func() {
 			require.NoError(t, errors.Join(os.Rename(dir, away), os.Mkdir(dir, 0o700)))
-		})}
+		})})
 		requireUploads(t, api.Code_UNAVAILABLE, nodes[0])
 		require.NoError(t, errors.Join(os.RemoveAll(dir), os.Rename(away, dir)))
-		nodes[0].Store = store
+		swapStore(nodes[0], store)
 		requireUploads(t, api.Code_OK, nodes...)
 		requireUploads(t, api.Code_OK, c.restart(t, dir, nodes...)...)
 	}
@@ -338,7 +338,7 @@ func TestADeletionFreesAStoreThatWasFullAtTheStart(t *testing.T) {
 	requireUploads(t, api.Code_OK, node)
 	d := c.document
 	node = c.restart(t, dir, node)[0]
-	node.Store = fullStore{node.Store, d.Object}
+	swapStore(node, fullStore{storeOf(node), d.Object})
 	requireUploads(t, api.Code_UNAVAILABLE, node, node)
 	markers, err := filepath.Glob(filepath.Join(dir, markerPrefix+"*"))
 	require.NoError(t, err)
@@ -376,9 +376,9 @@ func (bucket) Mount(context.Context) (uint64, error) { return 0, nil }
 
 func TestACopyThatTakesThePlaceOfARunningNodesBucketIsRefused(t *testing.T) {
 	_, dir, nodes := threeNodes(t)
-	nodes[0].Store = bucket{InFolder(dir)}
+	swapStore(nodes[0], bucket{InFolder(dir)})
 	requireUploads(t, api.Code_OK, nodes[0])
-	nodes[0].Store = bucket{InFolder(copyOf(t, dir))}
+	swapStore(nodes[0], bucket{InFolder(copyOf(t, dir))})
 	requireUploads(t, api.Code_OK, nodes[1])
 	code := upload(t, nodes[0])
 	knownissue.Expect(t, "document-store-votes-gaps", "Not equal", func(t testing.TB) { require.Equal(t, api.Code_UNAVAILABLE, code) })

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -72,9 +73,11 @@ func (c *cluster) node(t *testing.T, dir string) *Service {
 
 func (c *cluster) start(t *testing.T, dir, data string) *Service {
 	s := New(Config{
-		Store: InFolder(dir), MaxBytes: 100, SpoolDir: data, SentinelFile: filepath.Join(data, "sentinel"),
+		Store: newSwappable(InFolder(dir)), MaxBytes: 100, SpoolDir: data, SentinelFile: filepath.Join(data, "sentinel"),
 		Logger: slog.New(slog.DiscardHandler), Cluster: func() string { return c.name }, Shards: func() []uint64 { return []uint64{1} },
-		Backend: gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) { done(c.answer(req)) }),
+		Backend: gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			done(proto.CloneOf(c.answer(req)))
+		}),
 	})
 	s.Peers = func(ctx context.Context, marker uint64) (<-chan api.StoreCheck_Vote, int) {
 		c.Lock()
