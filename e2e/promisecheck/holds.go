@@ -111,7 +111,9 @@ func judgeHold(v *verdict, s *Story) {
 		v.shows(s, "suspended-input-waits", key, s.one("message").effect(), "INSTANCE_TERMINATED", "!INSTANCE_COMPLETED")
 	case "before":
 		v.shows(s, "held-step-lost", key, "ELEMENT_HELD xstep", "INSTANCE_RESUMED", "SCRIPT_EVALUATED")
-		v.answered(s, "held-wait-unlisted", s.one("waits"), strings.Contains(s.one("waits").reply(), "RESUMPTION"))
+		if *newVersion == 0 { // An upgrade begins with cluster version 4, which lists no held token.
+			v.answered(s, "held-wait-unlisted", s.one("waits"), strings.Contains(s.one("waits").reply(), "RESUMPTION"))
+		}
 		if c := s.one("expiring"); sure(c) {
 			v.shows(s, "expired-message-taken", key, "!"+c.effect())
 		}

@@ -17,6 +17,8 @@
 - hashed-element-keys-collide, backup-damage-unnoticed, erasure-leaves-more-than-listed, survivor-tail-reuses-keys, drill-promotion-stops-primary and the `old-` bugs got no new attempt.
 - Three tests are weaker, as [their review](2027-01-10-check-of-speed-changes.md) says. `TestOverloadEndsInACellThatIsSlowToAnswer` passes whether or not its known issue shows, and its bound of 5 s depends on the seed.
 - The fixes that the checks made themselves, the pace of copies, and the last two changes to the simulated operator have had no independent check.
+- A full run at `e43a8775` failed twice, both times in a test: [a race](../bugs/2027-01-10-tests-race-with-a-late-check.md), and the rule `held-wait-unlisted`, which blamed the earlier release during an upgrade.
+  That rule, which used to be excused everywhere, is now left out only of upgrades. Neither change has had a review.
 - The profile that guides the compiler was not renewed, and nothing ran on 400 machines.
 
 ## What stands in the way
